@@ -47,7 +47,7 @@ record HeapBudget(long heapBytes) {
     return Math.min(384 * MIB, heapBytes / 8);
   }
 
-  long computeChosenIdBytes() {
+  long computePermitOutcomeBytes() {
     return heapBytes / 16;
   }
 

@@ -68,7 +68,7 @@ public final class StoreNode implements AutoCloseable {
         .setMemoryLimits(budget.computeMaxMemoryBytes(), budget.computeSnapshotShareBytes());
     node.getMember().setMaxRowBytes(budget.computeMaxRowBytes());
     node.getMember()
-        .setMaxRequestBytes(budget.computeGeneratedIdBytes(), budget.computeChosenIdBytes());
+        .setMaxRequestBytes(budget.computeGeneratedIdBytes(), budget.computePermitOutcomeBytes());
     budget.startTracking(context, node.getMember(), MEMBER_RESERVE_SHARE);
     return new StoreNode(
         context, node.getMember(), node::wrapHandler, node::updateMembership, node::close);

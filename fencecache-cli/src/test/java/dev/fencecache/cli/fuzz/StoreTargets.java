@@ -27,9 +27,7 @@ final class StoreTargets {
   private static final byte[] VALUE = {1, 2, 3};
   private static final LogEntry ENTRY =
       LogEntry.encode(
-          1,
-          1,
-          0,
+          LogEntry.Header.createUntimed(1, 1, 0, 0, 0),
           List.of(
               new TransactionRequest(
                   new RequestId(1, 2),

@@ -8,6 +8,7 @@ import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SlotCounts;
@@ -91,6 +92,15 @@ public final class SimulatedDatabase implements Database {
       group.commitTransaction(transaction, delayCallback(callback));
     } else {
       failCall(callback, isolated ? ErrorCode.INDETERMINATE : ErrorCode.NOT_PRIMARY);
+    }
+  }
+
+  @Override
+  public void drawPermits(int count, Callback<List<Permit>> callback) {
+    if (isCurrentPrimary()) {
+      delayCallback(callback).onSuccess(group.drawPermits(count));
+    } else {
+      failCall(callback, ErrorCode.NOT_PRIMARY);
     }
   }
 

@@ -1,16 +1,21 @@
 package dev.fencecache.simulatedruntime.database;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.CommitRefusals;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.PrefixKeys;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.RequestKind;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.Callback;
@@ -39,6 +44,8 @@ public final class SimulatedDatabaseGroup {
   private final Map<RequestId, Receipt> receipts = new HashMap<>();
   private final Map<RequestId, List<String>> requestDigests = new HashMap<>();
   private final Map<RequestId, Long> commitPositions = new HashMap<>();
+  private final Map<RequestId, RequestError> refusals = new HashMap<>();
+  private final SimulatedPermits permits = new SimulatedPermits();
   private final long[] slotCounts = new long[Key.SLOT_COUNT];
   private SimulatedHistory history;
   private Lineage lineage;
@@ -91,6 +98,7 @@ public final class SimulatedDatabaseGroup {
     lastWritePosition = position;
     truncatedThrough = Math.min(truncatedThrough, position);
     commitPositions.values().removeIf(commitPosition -> commitPosition > position);
+    refusals.keySet().retainAll(commitPositions.keySet());
     receipts.keySet().retainAll(commitPositions.keySet());
     requestDigests.keySet().retainAll(commitPositions.keySet());
     System.arraycopy(history.countSlotWrites(position), 0, slotCounts, 0, slotCounts.length);
@@ -104,6 +112,7 @@ public final class SimulatedDatabaseGroup {
     lastWritePosition = position;
     truncatedThrough = position;
     receipts.clear();
+    refusals.clear();
     requestDigests.clear();
     commitPositions.clear();
     lineage = Lineage.of(history.getHistoryId());
@@ -118,6 +127,11 @@ public final class SimulatedDatabaseGroup {
 
   /** Commits {@code writes} unconditionally, as a writer that bypasses the origins does. */
   public Receipt commitWrites(List<Write> writes) {
+    return commitWrites(writes, /* permit= */ null);
+  }
+
+  private Receipt commitWrites(List<Write> writes, @Nullable Permit permit) {
+    permits.recordEdit(permit, writes);
     boolean exact = model == PositionModel.EXACT;
     long position =
         Math.max(lastWritePosition, head + (exact ? 1 : random.nextInt(1, MAX_POSITION_LEAD + 1)));
@@ -141,6 +155,7 @@ public final class SimulatedDatabaseGroup {
 
   /** Commits {@code writes} with a prefix in place of their outbox records. */
   public void commitBulkWrites(List<Write> writes) {
+    permits.recordEdit(/* permit= */ null, writes);
     long position = Math.max(head, lastWritePosition) + 1;
     for (Key key : PrefixKeys.createKeys(findCommonPrefix(writes))) {
       appendWrite(new Write(key, null, Write.ANY_VERSION), position, ++slotCounts[key.getSlot()]);
@@ -169,6 +184,10 @@ public final class SimulatedDatabaseGroup {
     return truncatedThrough;
   }
 
+  List<Permit> drawPermits(int count) {
+    return permits.drawPermits(history.getHistoryId(), count);
+  }
+
   void commitTransaction(TransactionRequest transaction, Callback<Receipt> callback) {
     RequestId id = transaction.requestId();
     List<String> digest =
@@ -182,8 +201,11 @@ public final class SimulatedDatabaseGroup {
                         + Arrays.hashCode(write.value()))
             .toList();
     if (requestDigests.putIfAbsent(id, digest) == null) {
-      if (transaction.writes().stream().allMatch(this::hasExpectedVersion)) {
-        receipts.put(id, commitWrites(transaction.writes()));
+      RequestError refusal = findRefusal(transaction);
+      if (refusal == null) {
+        receipts.put(id, commitWrites(transaction.writes(), transaction.findPermit()));
+      } else {
+        refusals.put(id, refusal);
       }
       commitPositions.put(id, lastWritePosition);
     }
@@ -192,10 +214,24 @@ public final class SimulatedDatabaseGroup {
       callback.onFailure(
           RequestError.of(ErrorCode.INVALID_REQUEST, "requestId was used for other writes"));
     } else if (receipt == null) {
-      callback.onFailure(RequestError.of(ErrorCode.CONFLICT, "expectedVersion does not match"));
+      callback.onFailure(requireNonNull(refusals.get(id)));
     } else {
       callback.onSuccess(receipt);
     }
+  }
+
+  private @Nullable RequestError findRefusal(TransactionRequest transaction) {
+    if (transaction.kind() == RequestKind.OUTCOME_QUERY) {
+      return CommitRefusals.CANCELLED;
+    }
+    Permit permit = transaction.findPermit();
+    RequestError refusal =
+        permit == null
+            ? null
+            : permits.findRefusal(permit, history.getHistoryId(), transaction.writes());
+    return refusal != null || transaction.writes().stream().allMatch(this::hasExpectedVersion)
+        ? refusal
+        : RequestError.of(ErrorCode.CONFLICT, "expectedVersion does not match");
   }
 
   private static byte[] findCommonPrefix(List<Write> writes) {

@@ -133,7 +133,7 @@ final class StoreBackend implements DatabaseBackend {
   public void truncateLog() {
     commitEntry(
         LogEntry.encode(
-            DIRECT_PROPOSAL_ID, history.getHistoryId(), committedState.getPosition(), List.of()));
+            createHeader(history.getHistoryId(), committedState.getPosition(), 0), List.of()));
   }
 
   /** Erases every member's disk, or replaces it with an earlier copy. */
@@ -162,15 +162,7 @@ final class StoreBackend implements DatabaseBackend {
         new ArrayList<>(entries.subList(0, Math.max(0, entries.size() - random.nextInt(100))));
     if (kind == 2 && !copy.isEmpty()) {
       // The copy ends with a start entry that a leader with a longer log overwrote.
-      var header =
-          new LogEntry.Header(
-              DIRECT_PROPOSAL_ID,
-              history.getHistoryId(),
-              0,
-              0,
-              0,
-              committedState.getPosition(),
-              LogPosition.NO_HISTORY);
+      var header = createHeader(history.getHistoryId(), 0, committedState.getPosition());
       copy.add(LogEntry.encode(header, List.of()));
     }
     return restoreLog(copy);
@@ -197,10 +189,16 @@ final class StoreBackend implements DatabaseBackend {
     return memberIds;
   }
 
+  private static LogEntry.Header createHeader(
+      long historyId, long truncateThrough, long startPosition) {
+    return LogEntry.Header.createUntimed(
+        DIRECT_PROPOSAL_ID, historyId, truncateThrough, startPosition, LogPosition.NO_HISTORY);
+  }
+
   private LogEntry createCommitEntry(long historyId, List<Write> writes) {
     var requestId = new RequestId(random.nextLong(), random.nextLong());
     return LogEntry.encode(
-        DIRECT_PROPOSAL_ID, historyId, 0, List.of(new TransactionRequest(requestId, writes)));
+        createHeader(historyId, 0, 0), List.of(new TransactionRequest(requestId, writes)));
   }
 
   private void commitEntry(LogEntry entry) {

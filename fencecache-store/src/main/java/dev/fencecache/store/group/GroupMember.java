@@ -2,14 +2,14 @@ package dev.fencecache.store.group;
 
 import dev.fencecache.core.cluster.GatewayRosterRow;
 import dev.fencecache.core.cluster.Membership;
-import dev.fencecache.core.data.CommitRefusals;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
-import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.RequestKind;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.Callback;
@@ -39,7 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The database instance of a primary group member, over any {@link CommitLog}. While it is the
- * leader, it turns commits and probes into log entries. Confined to the event loop.
+ * leader, it turns commits, probes and draws of permits into log entries. Confined to the event
+ * loop.
  *
  * <p>A leader serves only after its start entry, which moves later writes to the wall clock's
  * microseconds, above the versions of any log that this one replaced. Restored files look like a
@@ -65,13 +66,12 @@ public final class GroupMember extends StoreInstance {
   private final CommitLog log;
   private final ProposalQueue proposals;
   private final ReplicationSource replicationSource;
-  private final RequestRetention generatedIds;
-  private final RequestRetention chosenIds;
+  private final RequestRetention generatedIds = new RequestRetention(RequestKind.GENERATED);
+  private final RequestRetention permitOutcomes = new RequestRetention(RequestKind.PERMIT);
   private final LogClock logClock;
   private final Counter entryCount;
   private final Counter duplicateCount;
   private LongPredicate writeLossCheck = _ -> false;
-  private BooleanSupplier format3Check = () -> true;
   private LongSupplier spareDiskSupplier = () -> Long.MAX_VALUE;
   private BooleanSupplier snapshotMemoryCheck = () -> false;
   private long maxRowBytes = Long.MAX_VALUE;
@@ -91,8 +91,6 @@ public final class GroupMember extends StoreInstance {
     this.context = context;
     this.settings = settings;
     this.log = log;
-    this.generatedIds = new RequestRetention(context.getClock(), /* callerChosen= */ false);
-    this.chosenIds = new RequestRetention(context.getClock(), /* callerChosen= */ true);
     this.logClock = new LogClock(context.getClock());
     this.entryCount = context.getMetrics().getCounter("store_log_entries_total");
     this.duplicateCount = context.getMetrics().getCounter("store_duplicate_commits_total");
@@ -123,17 +121,10 @@ public final class GroupMember extends StoreInstance {
     snapshotMemoryCheck = check;
   }
 
-  /** Limits the memory of the retained request ids of each kind. */
-  public void setMaxRequestBytes(long generatedBytes, long chosenBytes) {
+  /** Limits the memory of the retained outcomes of generated ids and of permits. */
+  public void setMaxRequestBytes(long generatedBytes, long permitBytes) {
     generatedIds.setMaxBytes(generatedBytes);
-    chosenIds.setMaxBytes(chosenBytes);
-  }
-
-  /**
-   * Sets the test of whether both other members read format 3. Until then, entries have format 2.
-   */
-  public void setFormat3Check(BooleanSupplier check) {
-    format3Check = check;
+    permitOutcomes.setMaxBytes(permitBytes);
   }
 
   @Override
@@ -155,9 +146,18 @@ public final class GroupMember extends StoreInstance {
       callback.onFailure(createNotPrimaryError());
     } else if (refusal != null) {
       callback.onFailure(refusal);
-
     } else if (!proposals.offerCommit(transaction, callback)) {
       callback.onFailure(createError(ErrorCode.OVERLOADED, "the commit queue is full"));
+    }
+  }
+
+  @Override
+  public void drawPermits(int count, Callback<List<Permit>> callback) {
+    Limits.checkRange("count", count, 1, Permit.MAX_DRAW_COUNT);
+    if (getState().mode() != Mode.PRIMARY) {
+      callback.onFailure(createNotPrimaryError());
+    } else if (!proposals.offerDraw(count, callback)) {
+      callback.onFailure(createError(ErrorCode.OVERLOADED, "the queue of permit draws is full"));
     }
   }
 
@@ -225,7 +225,10 @@ public final class GroupMember extends StoreInstance {
 
   /** Leads a new history from position 0. Only for data that replaces none. */
   void startWithoutLog() {
-    applyEntry(LogEntry.encode(0, context.getRandom().nextLong(1, Long.MAX_VALUE), 0, List.of()));
+    long historyId = context.getRandom().nextLong(1, Long.MAX_VALUE);
+    applyEntry(
+        LogEntry.encode(
+            LogEntry.Header.createUntimed(0, historyId, 0, 0, LogPosition.NO_HISTORY), List.of()));
     started = true;
     setRole(Mode.PRIMARY, context.getNodeId());
   }
@@ -253,8 +256,6 @@ public final class GroupMember extends StoreInstance {
     var outcomes = new ArrayList<Outcome>();
     AppliedEntry applied = state.applyEntry(entry, outcomes::add);
     entryCount.increment();
-    generatedIds.recordPosition(applied.through());
-    chosenIds.recordPosition(applied.through());
     if (proposal != null && !started) {
       logClock.startAt(state.getElapsedMillis());
       started = true;
@@ -264,7 +265,10 @@ public final class GroupMember extends StoreInstance {
     replicationSource.addEntry(applied, context.getClock().readNanos());
     if (proposal != null) {
       duplicateCount.add(outcomes.stream().filter(Duplicate.class::isInstance).count());
-      proposal.completeCalls(outcomes, new LogPosition(state.getHistoryId(), applied.through()));
+      proposal.completeCalls(
+          outcomes,
+          new LogPosition(state.getHistoryId(), applied.through()),
+          state.getLastPermitNumber());
     }
   }
 
@@ -272,8 +276,6 @@ public final class GroupMember extends StoreInstance {
   public void restoreState(StoreState state) {
     replaceStoreState(state);
     replicationSource.clear();
-    generatedIds.clearPositions();
-    chosenIds.clearPositions();
     confirmedHistoryId = LogPosition.NO_HISTORY;
     requireStartEntry();
   }
@@ -284,7 +286,9 @@ public final class GroupMember extends StoreInstance {
   }
 
   private @Nullable RequestError findRefusal(TransactionRequest transaction) {
-    RequestError idRefusal = checkRequestId(transaction);
+    RequestError idRefusal =
+        (transaction.kind() == RequestKind.PERMIT ? permitOutcomes : generatedIds)
+            .checkCapacity(getStoreState(), transaction.requestId());
     if (idRefusal != null) {
       return idRefusal;
     }
@@ -326,18 +330,8 @@ public final class GroupMember extends StoreInstance {
   }
 
   private boolean addsData(TransactionRequest transaction) {
-    return transaction.writes().stream().anyMatch(getStoreState()::isGrowingWrite);
-  }
-
-  /** A caller that repeats a commit supplies its generated id like a chosen one. */
-  private @Nullable RequestError checkRequestId(TransactionRequest transaction) {
-    RequestId id = transaction.requestId();
-    if (!transaction.callerChosenId()) {
-      return generatedIds.checkCapacity(getStoreState(), id);
-    }
-    return getStoreState().mayHaveDroppedInFormat2(id, context.getClock().readWallMillis())
-        ? CommitRefusals.FORGOTTEN_ID
-        : chosenIds.checkCapacity(getStoreState(), id);
+    return transaction.kind() != RequestKind.OUTCOME_QUERY
+        && transaction.writes().stream().anyMatch(getStoreState()::isGrowingWrite);
   }
 
   private static boolean isClusterRowWrite(Write write) {
@@ -384,25 +378,24 @@ public final class GroupMember extends StoreInstance {
         continuesHistory && !dropsAncestors
             ? LogPosition.NO_HISTORY
             : context.getRandom().nextLong(1, Long.MAX_VALUE);
-    LogEntry.Time time =
-        state.hasFormat3() || format3Check.getAsBoolean()
-            ? new LogEntry.Time(
-                started ? logClock.readElapsedMillis() : 0, context.getClock().readWallMillis())
-            : null;
+    var time =
+        new LogEntry.Time(
+            started ? logClock.readElapsedMillis() : 0, context.getClock().readWallMillis());
     var header =
         new LogEntry.Header(
             proposal.id,
             dropsAncestors ? childHistoryId : getHistoryId(),
             planTruncation(proposal),
             generatedIds.findExpiryBound(state, time, queuedNanos),
-            chosenIds.findExpiryBound(state, time, queuedNanos),
+            permitOutcomes.findExpiryBound(state, time, queuedNanos),
             started
                 ? 0
                 : Math.max(
                     maxDivergedPosition + 1,
                     TimeUnit.MILLISECONDS.toMicros(context.getClock().readWallMillis())),
             childHistoryId,
-            time);
+            time,
+            proposal.getDrawCount());
     log.appendEntry(
         () -> LogEntry.encode(header, proposal.transactions), () -> failProposal(proposal.id));
   }

@@ -1,6 +1,7 @@
 package dev.fencecache.store.group;
 
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.TransactionRequest;
@@ -12,18 +13,23 @@ import dev.fencecache.store.state.StoreState.Outcome;
 import dev.fencecache.store.state.StoreState.Rejected;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Commits and probes that are submitted together. Once submitted, they share one log entry, and
- * {@code transactions} must not change: another thread may read it.
+ * Commits, probes and draws of permits that are submitted together. Once submitted, they share one
+ * log entry, and {@code transactions} must not change: another thread may read it.
  */
 final class Proposal {
+  private record Draw(int count, Callback<List<Permit>> callback) {}
+
   final long id;
   final long createdAtNanos;
   final List<TransactionRequest> transactions = new ArrayList<>();
   final List<Callback<Receipt>> commitCallbacks = new ArrayList<>();
   final List<Callback<LogPosition>> probeCallbacks = new ArrayList<>();
+  private final List<Draw> draws = new ArrayList<>();
+  private int drawCount;
   int byteCount;
 
   /** Whether this proposal was split off another, which follows it in the log. */
@@ -32,6 +38,16 @@ final class Proposal {
   Proposal(long id, long createdAtNanos) {
     this.id = id;
     this.createdAtNanos = createdAtNanos;
+  }
+
+  void addDraw(int count, Callback<List<Permit>> callback) {
+    draws.add(new Draw(count, callback));
+    drawCount += count;
+  }
+
+  /** Returns the number of permits of all draws. */
+  int getDrawCount() {
+    return drawCount;
   }
 
   /**
@@ -56,8 +72,16 @@ final class Proposal {
     return prefix;
   }
 
-  /** Answers every caller, given the position that the entry's last transaction reached. */
-  void completeCalls(List<Outcome> outcomes, LogPosition position) {
+  /** Answers every caller, given the position and the permit number that the entry reached. */
+  void completeCalls(List<Outcome> outcomes, LogPosition position, long lastPermitNumber) {
+    long nextNumber = lastPermitNumber - drawCount + 1;
+    for (Draw draw : draws) {
+      draw.callback.onSuccess(
+          LongStream.range(nextNumber, nextNumber + draw.count)
+              .mapToObj(number -> new Permit(position.historyId(), number))
+              .toList());
+      nextNumber += draw.count;
+    }
     probeCallbacks.forEach(callback -> callback.onSuccess(position));
     for (int i = 0; i < outcomes.size(); i++) {
       Callback<Receipt> callback = commitCallbacks.get(i);
@@ -70,6 +94,7 @@ final class Proposal {
   }
 
   void failCalls(RequestError commitError, RequestError probeError) {
+    draws.forEach(draw -> draw.callback.onFailure(probeError));
     probeCallbacks.forEach(callback -> callback.onFailure(probeError));
     commitCallbacks.forEach(callback -> callback.onFailure(commitError));
   }

@@ -1,6 +1,7 @@
 package dev.fencecache.store.group;
 
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.TransactionRequest;
@@ -16,14 +17,16 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Groups commits and probes into proposals, and decides when each is submitted.
+ * Groups commits, probes and draws into proposals, and decides when each is submitted.
  *
  * <p>Invariant: a call joins only a proposal that has not been submitted. A probe's entry therefore
  * follows every write committed before the probe, and a deposed leader cannot commit that entry.
+ * The same holds for a draw.
  */
 final class ProposalQueue {
   private static final int MAX_SUBMITTED_COUNT = 8;
   private static final int MAX_PROBES_PER_PROPOSAL = 100_000;
+  private static final int MAX_PERMITS_PER_PROPOSAL = 200_000;
 
   /** The number of transactions in an entry at which the whole group commit window applies. */
   private static final int FULL_WINDOW_TRANSACTION_COUNT = 20;
@@ -82,6 +85,17 @@ final class ProposalQueue {
       return false;
     }
     proposal.probeCallbacks.add(callback);
+    scheduleSubmit();
+    return true;
+  }
+
+  /** Like {@link #offerProbe}, for a draw of {@code count} permits. */
+  boolean offerDraw(int count, Callback<List<Permit>> callback) {
+    Proposal proposal = queued.isEmpty() ? addProposal() : queued.getFirst();
+    if (proposal.getDrawCount() >= MAX_PERMITS_PER_PROPOSAL) {
+      return false;
+    }
+    proposal.addDraw(count, callback);
     scheduleSubmit();
     return true;
   }

@@ -96,10 +96,6 @@ public final class RaftNode implements AutoCloseable {
             pacer,
             stallLog);
     services.peers().registerGauges(context.getMetrics());
-    services
-        .member()
-        .setFormat3Check(
-            () -> services.peers().channels().stream().allMatch(PeerChannel::supportsFormat3));
     getMember()
         .setSpareDiskSupplier(
             () -> services.peers().computeSpareDiskBytes(services.diskBudget().getSpareBytes()));

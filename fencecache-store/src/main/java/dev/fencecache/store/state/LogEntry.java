@@ -5,6 +5,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.RequestKind;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.outbox.Bytes;
@@ -22,17 +23,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * entry       = formatVersion:int8 proposalId:int64 historyId:int64 truncateThrough:int64
- *               generatedIdsThrough:int64 chosenIdsThrough:int64
+ *               generatedIdsThrough:int64 permitsThrough:int64
  *               startPosition:int64 childHistoryId:int64
- *               elapsedMillis:int64 wallMillis:int64 transaction*
+ *               elapsedMillis:int64 wallMillis:int64 drawCount:int32 transaction*
  * transaction = requestId:16 sha256OfWrites:32
- *               callerChosenId:1bit hasAttempt:1bit writeCount:30bits write* attempt?
+ *               isChosen:1bit hasAttempt:1bit isPermit:1bit isQuery:1bit writeCount:28bits
+ *               write* attempt?
  * attempt     = writerId:int64 epoch:int64 startHistoryId:int64 startPosition:int64 predecessorId:16
  * write       = expectedVersion:int64 keyLength:int16 valueLength:int32 key value
  * </pre>
  *
  * <p>In format 1, the transactions follow {@code truncateThrough}, and in format 2 {@code
- * childHistoryId}. Neither has attempts.
+ * childHistoryId}. Neither has attempts. Format 3 lacks {@code drawCount}. Formats 1 to 3 have ids
+ * that applications chose, and no permits or outcome queries.
  *
  * @param bytes the encoded entry; never modified
  */
@@ -40,13 +43,17 @@ public record LogEntry(byte[] bytes) {
   static final int REQUEST_ID_BYTES = 16;
   static final int DIGEST_BYTES = 32;
 
-  private static final byte FORMAT_VERSION = 3;
+  private static final byte FORMAT_VERSION = 4;
   private static final int PROPOSAL_ID_OFFSET = 1;
   private static final int FORMAT_1_HEADER_BYTES = 25;
   private static final int FORMAT_2_HEADER_BYTES = 57;
-  private static final int HEADER_BYTES = 73;
+  private static final int FORMAT_3_HEADER_BYTES = 73;
+  private static final int HEADER_BYTES = 77;
   private static final int ATTEMPT_BYTES = 48;
   private static final int ATTEMPT_FLAG = 1 << 30;
+  private static final int PERMIT_FLAG = 1 << 29;
+  private static final int QUERY_FLAG = 1 << 28;
+  private static final int WRITE_COUNT_MASK = QUERY_FLAG - 1;
   private static final RequestId NO_PREDECESSOR = new RequestId(0, 0);
   private static final int CHOSEN_ID_FLAG = Integer.MIN_VALUE;
   private static final int TRANSACTION_HEADER_BYTES = REQUEST_ID_BYTES + DIGEST_BYTES + 4;
@@ -74,38 +81,40 @@ public record LogEntry(byte[] bytes) {
    * @param truncateThrough the position through which outbox records and tombstones are dropped
    * @param generatedIdsThrough the {@link Time#elapsedMillis} through which generated request ids
    *     are dropped; a position if there is no {@code time}
-   * @param chosenIdsThrough the same for caller-chosen request ids
+   * @param permitsThrough the same for the outcomes of permits, and of the ids that applications
+   *     chose
    * @param startPosition in a leader's first entry, the position to continue from; otherwise 0
    * @param childHistoryId the history that the entry starts, or {@link LogPosition#NO_HISTORY}
    * @param time null in formats 1 and 2
+   * @param drawCount the number of permits that are drawn after the transactions
    */
   public record Header(
       long proposalId,
       long historyId,
       long truncateThrough,
       long generatedIdsThrough,
-      long chosenIdsThrough,
+      long permitsThrough,
       long startPosition,
       long childHistoryId,
-      @Nullable Time time) {
-    /** Creates a header of format 2. */
-    public Header(
+      @Nullable Time time,
+      int drawCount) {
+    /** Returns a header that drops no request id and draws no permit. */
+    public static Header createUntimed(
         long proposalId,
         long historyId,
         long truncateThrough,
-        long generatedIdsThrough,
-        long chosenIdsThrough,
         long startPosition,
         long childHistoryId) {
-      this(
+      return new Header(
           proposalId,
           historyId,
           truncateThrough,
-          generatedIdsThrough,
-          chosenIdsThrough,
+          -1,
+          -1,
           startPosition,
           childHistoryId,
-          null);
+          new Time(0, 0),
+          0);
     }
   }
 
@@ -113,14 +122,19 @@ public record LogEntry(byte[] bytes) {
    * The leader's clocks.
    *
    * @param elapsedMillis the monotonic time for which the group has had a leader
-   * @param wallMillis used only by the first entry of format 3
+   * @param wallMillis used only by the first entry after those of formats 1 and 2
    */
   public record Time(long elapsedMillis, long wallMillis) {}
 
-  /** A transaction whose request id, followed by its digest, is at {@code requestOffset}. */
+  /**
+   * A transaction whose request id, followed by its digest, is at {@code requestOffset}.
+   *
+   * @param hasChosenId whether the application chose the id; the kind is then {@code GENERATED}
+   */
   public record EncodedTransaction(
       int requestOffset,
-      boolean callerChosenId,
+      RequestKind kind,
+      boolean hasChosenId,
       EncodedWrite[] writes,
       @Nullable CommitAttempt attempt) {}
 
@@ -135,61 +149,26 @@ public record LogEntry(byte[] bytes) {
 
   /** Returns the largest number of bytes that {@code transaction} adds to an entry. */
   public static int computeSize(TransactionRequest transaction) {
-    return computeSize(transaction, FORMAT_VERSION);
-  }
-
-  private static int computeSize(TransactionRequest transaction, byte formatVersion) {
-    int size =
-        TRANSACTION_HEADER_BYTES
-            + (formatVersion < 3 || transaction.attempt() == null ? 0 : ATTEMPT_BYTES);
+    int size = TRANSACTION_HEADER_BYTES + (transaction.attempt() == null ? 0 : ATTEMPT_BYTES);
     for (Write write : transaction.writes()) {
       size += WRITE_HEADER_BYTES + write.getByteCount();
     }
     return size;
   }
 
-  /**
-   * Encodes an entry of format 1, which drops generated request ids together with the outbox
-   * records.
-   */
-  public static LogEntry encode(
-      long proposalId,
-      long historyId,
-      long truncateThrough,
-      List<TransactionRequest> transactions) {
-    return encode(
-        new Header(
-            proposalId, historyId, truncateThrough, truncateThrough, 0, 0, LogPosition.NO_HISTORY),
-        transactions,
-        (byte) 1);
-  }
-
+  /** Encodes an entry of the current format, whose {@code header} must have a time. */
   public static LogEntry encode(Header header, List<TransactionRequest> transactions) {
-    return encode(header, transactions, header.time == null ? 2 : FORMAT_VERSION);
-  }
-
-  private static LogEntry encode(
-      Header header, List<TransactionRequest> transactions, byte formatVersion) {
-    int size = getHeaderBytes(formatVersion);
+    Time time = Objects.requireNonNull(header.time);
+    int size = HEADER_BYTES;
     for (TransactionRequest transaction : transactions) {
-      size += computeSize(transaction, formatVersion);
+      size += computeSize(transaction);
     }
     ByteBuffer buffer = ByteBuffer.allocate(size);
-    buffer
-        .put(formatVersion)
-        .putLong(header.proposalId)
-        .putLong(header.historyId)
-        .putLong(header.truncateThrough);
-    if (formatVersion > 1) {
-      buffer
-          .putLong(header.generatedIdsThrough)
-          .putLong(header.chosenIdsThrough)
-          .putLong(header.startPosition)
-          .putLong(header.childHistoryId);
-    }
-    if (header.time != null) {
-      buffer.putLong(header.time.elapsedMillis).putLong(header.time.wallMillis);
-    }
+    buffer.put(FORMAT_VERSION).putLong(header.proposalId).putLong(header.historyId);
+    buffer.putLong(header.truncateThrough);
+    buffer.putLong(header.generatedIdsThrough).putLong(header.permitsThrough);
+    buffer.putLong(header.startPosition).putLong(header.childHistoryId);
+    buffer.putLong(time.elapsedMillis).putLong(time.wallMillis).putInt(header.drawCount);
     MessageDigest digest = createDigest();
     for (TransactionRequest transaction : transactions) {
       buffer.putLong(transaction.requestId().high()).putLong(transaction.requestId().low());
@@ -202,8 +181,14 @@ public record LogEntry(byte[] bytes) {
       digest.update(buffer.array(), writesOffset, buffer.position() - writesOffset);
       buffer.put(digestOffset, digest.digest());
       // The digest excludes the flags and the attempt, which differ in a repeat.
-      int flags = transaction.callerChosenId() ? CHOSEN_ID_FLAG : 0;
-      if (formatVersion > 2 && transaction.attempt() != null) {
+      int flags =
+          switch (transaction.kind()) {
+            case GENERATED -> 0;
+            case PERMIT -> PERMIT_FLAG;
+            case OUTCOME_QUERY -> QUERY_FLAG;
+            case CHOSEN -> CHOSEN_ID_FLAG;
+          };
+      if (transaction.attempt() != null) {
         flags |= ATTEMPT_FLAG;
         encodeAttempt(transaction.attempt(), buffer);
       }
@@ -216,6 +201,15 @@ public record LogEntry(byte[] bytes) {
     return Bytes.getLong(bytes, PROPOSAL_ID_OFFSET);
   }
 
+  RequestId readRequestId(EncodedTransaction transaction) {
+    return RequestTable.readId(bytes, transaction.requestOffset());
+  }
+
+  /** Returns whether the entry has a format in which outcome queries exist. */
+  boolean canFollowCancellation() {
+    return bytes[0] >= 4;
+  }
+
   public Header decodeHeader() {
     ByteBuffer buffer = ByteBuffer.wrap(bytes).position(PROPOSAL_ID_OFFSET);
     long proposalId = buffer.getLong();
@@ -223,7 +217,15 @@ public record LogEntry(byte[] bytes) {
     long truncateThrough = buffer.getLong();
     return bytes[0] == 1
         ? new Header(
-            proposalId, historyId, truncateThrough, truncateThrough, 0, 0, LogPosition.NO_HISTORY)
+            proposalId,
+            historyId,
+            truncateThrough,
+            truncateThrough,
+            0,
+            0,
+            LogPosition.NO_HISTORY,
+            null,
+            0)
         : new Header(
             proposalId,
             historyId,
@@ -232,7 +234,8 @@ public record LogEntry(byte[] bytes) {
             buffer.getLong(),
             buffer.getLong(),
             buffer.getLong(),
-            bytes[0] == 2 ? null : new Time(buffer.getLong(), buffer.getLong()));
+            bytes[0] == 2 ? null : new Time(buffer.getLong(), buffer.getLong()),
+            bytes[0] < 4 ? 0 : buffer.getInt());
   }
 
   public List<EncodedTransaction> decodeTransactions() {
@@ -242,7 +245,7 @@ public record LogEntry(byte[] bytes) {
       int requestOffset = buffer.position();
       buffer.position(requestOffset + REQUEST_ID_BYTES + DIGEST_BYTES);
       int flagAndCount = buffer.getInt();
-      int writeCount = flagAndCount & ~(CHOSEN_ID_FLAG | ATTEMPT_FLAG);
+      int writeCount = flagAndCount & WRITE_COUNT_MASK;
       Limits.checkRange("write_count", writeCount, 1, Limits.MAX_TRANSACTION_ROW_COUNT);
       var writes = new EncodedWrite[writeCount];
       for (int i = 0; i < writeCount; i++) {
@@ -251,6 +254,7 @@ public record LogEntry(byte[] bytes) {
       transactions.add(
           new EncodedTransaction(
               requestOffset,
+              decodeKind(flagAndCount),
               (flagAndCount & CHOSEN_ID_FLAG) != 0,
               writes,
               (flagAndCount & ATTEMPT_FLAG) == 0 ? null : decodeAttempt(buffer)));
@@ -258,10 +262,18 @@ public record LogEntry(byte[] bytes) {
     return transactions;
   }
 
+  private static RequestKind decodeKind(int flags) {
+    if ((flags & PERMIT_FLAG) != 0) {
+      return RequestKind.PERMIT;
+    }
+    return (flags & QUERY_FLAG) != 0 ? RequestKind.OUTCOME_QUERY : RequestKind.GENERATED;
+  }
+
   private static int getHeaderBytes(byte formatVersion) {
     return switch (formatVersion) {
       case 1 -> FORMAT_1_HEADER_BYTES;
       case 2 -> FORMAT_2_HEADER_BYTES;
+      case 3 -> FORMAT_3_HEADER_BYTES;
       default -> HEADER_BYTES;
     };
   }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state that decides whether an attempt may still commit: the retained request ids,
- * a summary of the dropped ones, and the writers' epochs. Until the first entry of format 3 it has
- * only the ids, exactly as on a member of an earlier release.
+ * a summary of the dropped ones, and the writers' epochs. While it replays entries of formats 1 and
+ * 2, it has only the ids.
  */
 final class RequestDeduplicator {
   /** Formats 1 and 2 kept ids for at least 35 s, and allowed a client's clock to be 4 s ahead. */
@@ -28,7 +28,10 @@ final class RequestDeduplicator {
   private record WriterEpoch(long epoch, long position) {}
 
   final RequestTable generated = new RequestTable();
+
+  /** The ids that applications chose, which the files of formats 2 and 3 can contain. */
   final RequestTable chosen = new RequestTable();
+
   private final ExpiredIdRanges expiredIdRanges = new ExpiredIdRanges();
 
   // By writer id, in ascending order of position. Epoch 0 is not stored.
@@ -93,8 +96,8 @@ final class RequestDeduplicator {
     return elapsedMillis;
   }
 
-  RequestTable getTable(boolean callerChosen) {
-    return callerChosen ? chosen : generated;
+  RequestTable getTable(EncodedTransaction transaction) {
+    return transaction.hasChosenId() ? chosen : generated;
   }
 
   boolean containsId(RequestId id) {
@@ -107,15 +110,6 @@ final class RequestDeduplicator {
     return position == RequestTable.NOT_FOUND ? chosen.findPosition(source, offset) : position;
   }
 
-  /** Estimates from the age of {@code id} what {@link #findRefusal} decides from format 3 on. */
-  boolean mayHaveDroppedInFormat2(RequestId id, long wallMillis) {
-    long second = id.getGeneratedSecond();
-    return !format3
-        && second != RequestId.NO_TIME
-        && second <= wallMillis / 1000 - FORMAT_2_MIN_FORGOTTEN_AGE_SECONDS
-        && !containsId(id);
-  }
-
   /** Advances the time and drops the ids that have expired at {@code position}. */
   void applyHeader(LogEntry.Header header, long position) {
     LogEntry.Time time = header.time();
@@ -123,7 +117,7 @@ final class RequestDeduplicator {
       // A new leader can propose a start entry of format 2 before it has applied one of format 3.
       if (!format3) {
         generated.truncateThrough(header.generatedIdsThrough());
-        chosen.truncateThrough(header.chosenIdsThrough());
+        chosen.truncateThrough(header.permitsThrough());
       }
       return;
     }
@@ -140,52 +134,57 @@ final class RequestDeduplicator {
     chosen.recordTime(elapsedMillis);
     elapsedMillis = Math.max(elapsedMillis, time.elapsedMillis());
     generated.expireThrough(header.generatedIdsThrough(), this::recordDroppedId);
-    chosen.expireThrough(header.chosenIdsThrough(), this::recordDroppedId);
+    chosen.expireThrough(header.permitsThrough(), this::recordDroppedId);
     // The attempts that these epochs superseded now count as expired.
     while (!epochs.isEmpty() && epochs.firstEntry().getValue().position <= forgottenThrough) {
       removeEpoch(epochs.firstEntry().getKey());
     }
   }
 
-  /** Returns why a transaction with an unknown id may not be applied after {@code position}. */
+  /** Returns whether the generated {@code id} may have had an outcome that was dropped. */
+  boolean mayHaveDropped(RequestId id) {
+    return id.getGeneratedSecond() == RequestId.NO_TIME
+        ? forgottenThrough > 0
+        : hasExpiredSecond(id);
+  }
+
+  /**
+   * Returns why a transaction with an unknown id may not be applied after {@code position}. The
+   * caller checks the predecessor.
+   */
   @Nullable RequestError findRefusal(
-      byte[] source, EncodedTransaction transaction, Lineage lineage, long position) {
-    if (transaction.callerChosenId()) {
-      long second = RequestTable.readId(source, transaction.requestOffset()).getGeneratedSecond();
-      if (second != RequestId.NO_TIME && expiredIdRanges.containsSecond(second)) {
-        return CommitRefusals.FORGOTTEN_ID;
-      }
+      LogEntry entry, EncodedTransaction transaction, Lineage lineage, long position) {
+    if (transaction.hasChosenId() && hasExpiredSecond(entry.readRequestId(transaction))) {
+      return CommitRefusals.FORGOTTEN_ID;
     }
     CommitAttempt attempt = transaction.attempt();
     if (attempt == null) {
       return null;
     }
-    // While the position has not moved, an attempt meets the same conflict as a dropped one.
-    if (attempt.findStartPosition(lineage) < Math.min(forgottenThrough, position)) {
+    long startPosition = attempt.findStartPosition(lineage);
+    // While the position has not moved, an attempt meets the same conflict as a dropped one. Only
+    // its id can show that it is not one whose cancellation was dropped.
+    if (startPosition < forgottenThrough
+        && (startPosition < position
+            || (entry.canFollowCancellation()
+                && hasExpiredSecond(entry.readRequestId(transaction))))) {
       return CommitRefusals.EXPIRED_ATTEMPT;
     }
-    if (attempt.epoch() < getEpoch(attempt.writerId())) {
-      return CommitRefusals.SUPERSEDED_ATTEMPT;
-    }
-    return attempt.predecessorId() == null || containsId(attempt.predecessorId())
-        ? null
-        : CommitRefusals.MISSING_PREDECESSOR;
+    return attempt.epoch() < getEpoch(attempt.writerId())
+        ? CommitRefusals.SUPERSEDED_ATTEMPT
+        : null;
   }
 
-  void recordCommit(byte[] source, EncodedTransaction transaction, long position) {
-    getTable(transaction.callerChosenId())
-        .addRequest(position, source, transaction.requestOffset());
-    CommitAttempt attempt = transaction.attempt();
+  /** Records that {@code attempt} has committed at {@code position}. */
+  void recordEpoch(@Nullable CommitAttempt attempt, long position) {
     if (attempt != null && attempt.epoch() > getEpoch(attempt.writerId())) {
       putEpoch(attempt.writerId(), new WriterEpoch(attempt.epoch(), position));
     }
   }
 
-  void recordConflict(byte[] source, EncodedTransaction transaction, long position) {
-    if (format3) {
-      getTable(transaction.callerChosenId())
-          .addRequest(-(position + 1), source, transaction.requestOffset());
-    }
+  private boolean hasExpiredSecond(RequestId id) {
+    long second = id.getGeneratedSecond();
+    return second != RequestId.NO_TIME && expiredIdRanges.containsSecond(second);
   }
 
   private void putEpoch(long writerId, WriterEpoch epoch) {

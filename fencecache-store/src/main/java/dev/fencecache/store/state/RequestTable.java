@@ -21,7 +21,7 @@ import java.util.function.ObjLongConsumer;
  *
  * <pre>position:int64 requestId:16 digest:32</pre>
  *
- * <p>A conflict has the negated position that follows the one at which it occurred.
+ * <p>The position of a {@link FinalRefusal} is negative.
  *
  * <p>The index is a set of linear-probing shards. An element holds 32 bits of the hash and the low
  * 32 bits of a record index. Elements of truncated records are dropped when their shard is rebuilt.
@@ -140,7 +140,7 @@ final class RequestTable {
       for (long index = records.getStartIndex(); index < endIndex; index++) {
         listener.accept(
             readId(records.getArray(index), records.getOffset(index) + ID_OFFSET),
-            Math.abs(records.getPosition(index)));
+            FinalRefusal.decodePosition(records.getPosition(index)));
       }
       records.removeBefore(endIndex);
     }

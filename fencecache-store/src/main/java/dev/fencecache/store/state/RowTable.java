@@ -115,20 +115,16 @@ final class RowTable {
     return pages.resizeRow(address, length);
   }
 
-  /** Removes the row of {@code key} if it was written at {@code position}. */
-  boolean removeRow(Key key, long position) {
+  /** Removes the row of {@code key}, which must exist. */
+  void removeRow(Key key) {
     long[] table = tables[key.getSlot()];
     int index = findIndex(table, key);
     long address = table[index] & ADDRESS_MASK;
-    if (address == EMPTY || pages.getRow(address).getPosition() != position) {
-      return false;
-    }
     retireRow(key.getSlot(), address);
     freeCell(address);
     removeElement(table, index);
     tableSizes[key.getSlot()]--;
     rowCount--;
-    return true;
   }
 
   /** Captures the current rows, none of which may have a position above {@code position}. */

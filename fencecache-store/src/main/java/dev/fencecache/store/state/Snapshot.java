@@ -23,6 +23,7 @@ public final class Snapshot implements AutoCloseable {
   static final byte GENERATED_REQUEST = 3;
   static final byte END = 4;
   static final byte CHOSEN_REQUEST = 5;
+  static final byte PERMIT_OUTCOME = 6;
   static final int RECORD_HEADER_BYTES = 5;
 
   private static final int SMALL_BUFFER_BYTES = LogEntry.TARGET_BYTES + 20_000;
@@ -36,6 +37,7 @@ public final class Snapshot implements AutoCloseable {
   private final RecordQueue outboxRecords;
   private final RecordQueue generatedRequests;
   private final RecordQueue chosenRequests;
+  private final RecordQueue permitOutcomes;
   private final Consumer<Snapshot> closeListener;
   private byte[] buffer = new byte[0];
   private int blockLength;
@@ -49,12 +51,14 @@ public final class Snapshot implements AutoCloseable {
       RecordQueue outboxRecords,
       RecordQueue generatedRequests,
       RecordQueue chosenRequests,
+      RecordQueue permitOutcomes,
       Consumer<Snapshot> closeListener) {
     this.header = header;
     this.rows = rowTable.openSnapshot(header.position());
     this.outboxRecords = outboxRecords;
     this.generatedRequests = generatedRequests;
     this.chosenRequests = chosenRequests;
+    this.permitOutcomes = permitOutcomes;
     this.closeListener = closeListener;
   }
 
@@ -68,7 +72,8 @@ public final class Snapshot implements AutoCloseable {
     return getSavedRowBytes()
         + outboxRecords.estimateRetainedBytes()
         + generatedRequests.estimateRetainedBytes()
-        + chosenRequests.estimateRetainedBytes();
+        + chosenRequests.estimateRetainedBytes()
+        + permitOutcomes.estimateRetainedBytes();
   }
 
   /**
@@ -90,6 +95,7 @@ public final class Snapshot implements AutoCloseable {
     appendRows(targetBytes);
     appendRecords(GENERATED_REQUEST, generatedRequests, targetBytes);
     appendRecords(CHOSEN_REQUEST, chosenRequests, targetBytes);
+    appendRecords(PERMIT_OUTCOME, permitOutcomes, targetBytes);
     if (blockLength < targetBytes) {
       appendRecord(END, buffer, 0, 0);
       endRead = true;

@@ -48,13 +48,16 @@ public final class SnapshotBlocks {
       var row = new Row(block, start, end - start);
       if (block[offset] == Snapshot.ROW && row.hasKey(key)) {
         byte[] value = row.isTombstone() ? null : converter.apply(row.copyValue());
-        int newEnd = value == null ? offset : start + Row.computeLength(key, value.length);
+        int newEnd =
+            value == null
+                ? offset
+                : start + Row.computeLength(key, row.getEditNumber(), value.length);
         byte[] result = Arrays.copyOf(block, newEnd + block.length - end);
         System.arraycopy(block, end, result, newEnd, block.length - end);
         if (value != null) {
           Bytes.putInt(result, offset + 1, newEnd - start);
           new Row(result, start, newEnd - start)
-              .encode(key, row.getPosition(), value, 0, value.length);
+              .encode(key, row.getPosition(), row.getEditNumber(), value, 0, value.length);
         }
         return result;
       }

@@ -13,7 +13,8 @@ import java.util.ArrayList;
  * format 2 on, the reserved position and the forks of the lineage.
  *
  * @param requestFields those of {@link RequestDeduplicator}. Without any, the header has format 2,
- *     which an earlier release can read
+ *     so the release that wrote a state's files can open them until the upgrade has succeeded
+ * @param permitFields those of {@link PermitLedger}, from format 4 on
  */
 record SnapshotHeader(
     Lineage lineage,
@@ -22,8 +23,9 @@ record SnapshotHeader(
     long collectedThrough,
     long truncatedThrough,
     long[] slotCounts,
-    long[] requestFields) {
-  private static final byte FORMAT_VERSION = 3;
+    long[] requestFields,
+    long[] permitFields) {
+  private static final byte FORMAT_VERSION = 4;
 
   static SnapshotHeader decode(byte[] block) {
     ByteBuffer buffer = ByteBuffer.wrap(block);
@@ -37,10 +39,8 @@ record SnapshotHeader(
     long[] slotCounts = new long[Key.SLOT_COUNT];
     fields.get(slotCounts);
     long reservedPosition = formatVersion == 1 ? 0 : fields.get();
-    long requestFieldCount = formatVersion < 3 ? 0 : fields.get();
-    Limits.checkRange("request_field_count", requestFieldCount, 0, fields.remaining());
-    long[] requestFields = new long[(int) requestFieldCount];
-    fields.get(requestFields);
+    long[] requestFields = formatVersion < 3 ? new long[0] : decodeArray(fields);
+    long[] permitFields = formatVersion < 4 ? new long[0] : decodeArray(fields);
     var forks = new ArrayList<LogPosition>();
     while (fields.hasRemaining()) {
       forks.add(new LogPosition(fields.get(), fields.get()));
@@ -52,20 +52,33 @@ record SnapshotHeader(
         collectedThrough,
         truncatedThrough,
         slotCounts,
-        requestFields);
+        requestFields,
+        permitFields);
+  }
+
+  private static long[] decodeArray(LongBuffer fields) {
+    long length = fields.get();
+    Limits.checkRange("field_count", length, 0, fields.remaining());
+    long[] array = new long[(int) length];
+    fields.get(array);
+    return array;
   }
 
   byte[] encode() {
-    boolean isFormat3 = requestFields.length > 0;
+    boolean hasRequests = requestFields.length > 0;
     int fieldCount =
-        (isFormat3 ? 6 : 5) + slotCounts.length + requestFields.length + 2 * lineage.forks().size();
+        5
+            + slotCounts.length
+            + (hasRequests ? 2 + requestFields.length + permitFields.length : 0)
+            + 2 * lineage.forks().size();
     ByteBuffer buffer =
-        ByteBuffer.allocate(1 + fieldCount * Long.BYTES).put(isFormat3 ? FORMAT_VERSION : 2);
+        ByteBuffer.allocate(1 + fieldCount * Long.BYTES).put(hasRequests ? FORMAT_VERSION : 2);
     LongBuffer fields = buffer.asLongBuffer();
     fields.put(lineage.historyId()).put(position).put(collectedThrough).put(truncatedThrough);
     fields.put(slotCounts).put(reservedPosition);
-    if (isFormat3) {
+    if (hasRequests) {
       fields.put(requestFields.length).put(requestFields);
+      fields.put(permitFields.length).put(permitFields);
     }
     lineage.forks().forEach(fork -> fields.put(fork.historyId()).put(fork.position()));
     return buffer.array();

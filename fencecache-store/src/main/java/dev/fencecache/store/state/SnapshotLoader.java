@@ -49,6 +49,7 @@ public final class SnapshotLoader {
         case Snapshot.OUTBOX_RECORD -> state.getOutbox().restoreRecord(block, offset, length);
         case Snapshot.GENERATED_REQUEST -> state.requests.generated.addRecord(block, offset);
         case Snapshot.CHOSEN_REQUEST -> state.requests.chosen.addRecord(block, offset);
+        case Snapshot.PERMIT_OUTCOME -> state.permits.outcomes.addRecord(block, offset);
         case Snapshot.END -> {
           state.loading = false;
           outboxLoaded = true;

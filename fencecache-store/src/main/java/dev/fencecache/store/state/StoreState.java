@@ -3,6 +3,8 @@ package dev.fencecache.store.state;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.CommitAttempt;
+import dev.fencecache.core.data.CommitRefusals;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
@@ -12,6 +14,7 @@ import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.RequestKind;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.outbox.Outbox;
 import dev.fencecache.core.outbox.RecordQueue;
@@ -26,9 +29,9 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated state machine: rows, outbox and request ids, as a deterministic function of the
- * committed log entries. Each committed transaction takes the next position, which is also the
- * version of its rows. Not thread-safe.
+ * The replicated state machine: rows, outbox, request ids and permits, as a deterministic function
+ * of the committed log entries. Each committed transaction takes the next position, which is also
+ * the version of its rows. Not thread-safe.
  */
 public final class StoreState {
   /** What became of one transaction of an entry. */
@@ -57,6 +60,7 @@ public final class StoreState {
 
   final RowTable rows = new RowTable();
   final RequestDeduplicator requests;
+  final PermitLedger permits;
   private final Outbox outbox;
   private final List<Snapshot> openSnapshots = new ArrayList<>();
   private final ConflictLog conflictLog = new ConflictLog();
@@ -88,12 +92,14 @@ public final class StoreState {
             0,
             0,
             new long[Key.SLOT_COUNT],
+            new long[0],
             new long[0]));
   }
 
   StoreState(SnapshotHeader header) {
     lineage = header.lineage();
     requests = new RequestDeduplicator(header.requestFields());
+    permits = new PermitLedger(header.permitFields());
     position = header.position();
     reservedPosition = header.reservedPosition();
     collectedThrough = header.collectedThrough();
@@ -129,21 +135,21 @@ public final class StoreState {
     return lineage;
   }
 
-  /** Returns the number of retained request ids of one kind. */
-  public long getRequestCount(boolean callerChosen) {
-    return requests.getTable(callerChosen).getRecordCount();
+  /** Returns the number of retained outcomes of one kind of request. */
+  public long getRequestCount(RequestKind kind) {
+    return (kind == RequestKind.PERMIT ? permits.outcomes : requests.generated).getRecordCount();
+  }
+
+  /** Returns the number of the last permit that has been drawn, or 0. */
+  public long getLastPermitNumber() {
+    return permits.getLastDrawnNumber();
   }
 
   public boolean containsRequest(RequestId id) {
-    return requests.containsId(id);
+    return requests.containsId(id) || permits.outcomes.containsId(id);
   }
 
-  /** Returns whether a state of format 1 or 2 may have dropped the generated {@code id}. */
-  public boolean mayHaveDroppedInFormat2(RequestId id, long wallMillis) {
-    return requests.mayHaveDroppedInFormat2(id, wallMillis);
-  }
-
-  /** Returns whether an entry of format 3 has been applied. */
+  /** Returns whether an entry of format 3 or later has been applied. */
   public boolean hasFormat3() {
     return requests.hasFormat3();
   }
@@ -197,6 +203,7 @@ public final class StoreState {
         .putLong(rows.getDigest())
         .putLong(slotHashSum)
         .putLong(requests.computeDigest())
+        .putLong(permits.computeDigest())
         .getAsLong();
   }
 
@@ -224,7 +231,8 @@ public final class StoreState {
     return rows.getByteCount()
         + outbox.getByteCount()
         + requests.generated.getByteCount()
-        + requests.chosen.getByteCount();
+        + requests.chosen.getByteCount()
+        + permits.outcomes.getByteCount();
   }
 
   /** Returns the approximate heap space of the rows. */
@@ -238,15 +246,15 @@ public final class StoreState {
         + openSnapshots.stream().mapToLong(Snapshot::estimateRetainedBytes).sum()
         + outbox.getByteCount()
         + requests.generated.estimateMemoryBytes()
-        + requests.chosen.estimateMemoryBytes();
+        + requests.chosen.estimateMemoryBytes()
+        + permits.outcomes.estimateMemoryBytes();
   }
 
   /** Returns whether {@code write} would create a value or lengthen one. */
   public boolean isGrowingWrite(Write write) {
     Row row = rows.findRow(write.key());
     byte[] value = write.value();
-    return value != null
-        && (row == null || row.length() < Row.computeLength(write.key(), value.length));
+    return value != null && (row == null || row.getValueLength() < value.length);
   }
 
   public Answer readRow(Key key) {
@@ -282,10 +290,11 @@ public final class StoreState {
       }
       outcomeHandler.accept(outcome);
     }
+    permits.drawNumbers(header.drawCount());
     return new AppliedEntry(after, position, entry, skippedTransactions);
   }
 
-  /** Repeats the group's decisions on a replica, which keeps no request ids. */
+  /** Repeats the group's decisions on a replica, which keeps no request ids or edit numbers. */
   public void replayEntry(AppliedEntry applied) {
     Limits.checkRange("after", applied.after(), position, position);
     List<EncodedTransaction> transactions = decodeAndPrefetch(applied.entry());
@@ -298,7 +307,7 @@ public final class StoreState {
     position = Math.max(position, applied.through() - commitCount);
     for (int i = 0; i < transactions.size(); i++) {
       if (!applied.skippedTransactions().get(i)) {
-        writeRows(applied.entry(), transactions.get(i).writes());
+        writeRows(applied.entry(), transactions.get(i).writes(), /* editNumber= */ 0);
       }
     }
     Limits.checkRange("through", applied.through(), position, position);
@@ -314,7 +323,8 @@ public final class StoreState {
             collectedThrough,
             outbox.getTruncatedThrough(),
             outbox.copySlotCounts(),
-            includeRequestIds ? requests.encodeFields() : new long[0]);
+            includeRequestIds ? requests.encodeFields() : new long[0],
+            includeRequestIds ? permits.encodeFields() : new long[0]);
     var snapshot =
         new Snapshot(
             header,
@@ -322,6 +332,7 @@ public final class StoreState {
             outbox.createSnapshot(),
             includeRequestIds ? requests.generated.createSnapshot() : new RecordQueue(),
             includeRequestIds ? requests.chosen.createSnapshot() : new RecordQueue(),
+            includeRequestIds ? permits.outcomes.createSnapshot() : new RecordQueue(),
             openSnapshots::remove);
     openSnapshots.add(snapshot);
     return snapshot;
@@ -342,6 +353,7 @@ public final class StoreState {
 
   private void applyHeader(LogEntry.Header header) {
     truncateThrough(header.truncateThrough());
+    permits.expireOutcomes(getElapsedMillis(), header.permitsThrough());
     requests.applyHeader(header, position);
     if (header.startPosition() != 0) {
       applyStartEntry(header);
@@ -376,40 +388,103 @@ public final class StoreState {
   }
 
   private Outcome applyTransaction(LogEntry entry, EncodedTransaction transaction) {
-    long firstPosition = requests.findPosition(entry.bytes(), transaction.requestOffset());
-    if (firstPosition == RequestTable.DIGEST_MISMATCH) {
+    long recordedOutcome =
+        transaction.kind() == RequestKind.PERMIT
+            ? permits.outcomes.findPosition(entry.bytes(), transaction.requestOffset())
+            : requests.findPosition(entry.bytes(), transaction.requestOffset());
+    if (recordedOutcome != RequestTable.NOT_FOUND) {
+      return repeatOutcome(recordedOutcome, transaction);
+    }
+    return switch (transaction.kind()) {
+      case PERMIT -> applyPermit(entry, transaction);
+      case OUTCOME_QUERY ->
+          requests.mayHaveDropped(entry.readRequestId(transaction))
+              ? new Rejected(CommitRefusals.FORGOTTEN_ID)
+              : recordRefusal(entry, transaction, FinalRefusal.CANCELLED);
+      default -> {
+        RequestError refusal = findAttemptRefusal(entry, transaction);
+        yield refusal == null
+            ? commitUnlessConflicting(entry, transaction, permits.getLastDrawnNumber())
+            : new Rejected(refusal);
+      }
+    };
+  }
+
+  private Outcome repeatOutcome(long recordedOutcome, EncodedTransaction transaction) {
+    if (recordedOutcome == RequestTable.DIGEST_MISMATCH) {
+      String name = transaction.kind() == RequestKind.PERMIT ? "the permit" : "request_id";
       return new Rejected(
           RequestError.of(
-              ErrorCode.INVALID_REQUEST, "request_id was already used for different writes"));
+              ErrorCode.INVALID_REQUEST, name + " was already used for different writes"));
     }
-    if (firstPosition < 0) {
-      return new Rejected(
-          RequestError.of(
-              ErrorCode.CONFLICT,
-              "a row did not have its expected_version when this request_id was first used"));
+    if (recordedOutcome < 0) {
+      return new Rejected(FinalRefusal.decode(recordedOutcome).toError());
     }
-    if (firstPosition != RequestTable.NOT_FOUND) {
-      return new Duplicate(
-          createReceipt(
-              firstPosition, findSlotSequences(firstPosition, transaction.writes().length)));
+    return new Duplicate(
+        createReceipt(
+            recordedOutcome, findSlotSequences(recordedOutcome, transaction.writes().length)));
+  }
+
+  private Outcome applyPermit(LogEntry entry, EncodedTransaction transaction) {
+    RequestId id = entry.readRequestId(transaction);
+    RequestError refusal = permits.findRefusal(id, getHistoryId());
+    if (refusal == null) {
+      // An outcome releases the successor, so none is recorded before that of the predecessor.
+      refusal = findAttemptRefusal(entry, transaction);
     }
-    RequestError refusal = requests.findRefusal(entry.bytes(), transaction, lineage, position);
     if (refusal != null) {
       return new Rejected(refusal);
     }
+    for (EncodedWrite write : transaction.writes()) {
+      FinalRefusal laterEdit =
+          permits.findLaterEdit(id.low(), write.key(), rows.findRow(write.key()));
+      if (laterEdit != null) {
+        return recordRefusal(entry, transaction, laterEdit);
+      }
+    }
+    return commitUnlessConflicting(entry, transaction, id.low());
+  }
+
+  private @Nullable RequestError findAttemptRefusal(
+      LogEntry entry, EncodedTransaction transaction) {
+    RequestError refusal = requests.findRefusal(entry, transaction, lineage, position);
+    CommitAttempt attempt = transaction.attempt();
+    if (refusal != null || attempt == null || attempt.predecessorId() == null) {
+      return refusal;
+    }
+    return containsRequest(attempt.predecessorId()) ? null : CommitRefusals.MISSING_PREDECESSOR;
+  }
+
+  private Outcome commitUnlessConflicting(
+      LogEntry entry, EncodedTransaction transaction, long editNumber) {
     RequestError conflict = findConflict(transaction.writes());
     if (conflict != null) {
-      requests.recordConflict(entry.bytes(), transaction, position);
-      if (!hasFormat3()
-          && Arrays.stream(transaction.writes())
-              .anyMatch(write -> write.expectedVersion() > Answer.NO_VERSION)) {
+      if (hasFormat3()) {
+        recordOutcome(entry, transaction, FinalRefusal.CONFLICT.encode(position));
+      } else if (Arrays.stream(transaction.writes())
+          .anyMatch(write -> write.expectedVersion() > Answer.NO_VERSION)) {
         conflictLog.recordConflict();
       }
       return new Rejected(conflict);
     }
-    long[] slotSequences = writeRows(entry, transaction.writes());
-    requests.recordCommit(entry.bytes(), transaction, position);
+    long[] slotSequences = writeRows(entry, transaction.writes(), editNumber);
+    recordOutcome(entry, transaction, position);
+    requests.recordEpoch(transaction.attempt(), position);
     return new Committed(createReceipt(position, slotSequences));
+  }
+
+  private Rejected recordRefusal(
+      LogEntry entry, EncodedTransaction transaction, FinalRefusal refusal) {
+    recordOutcome(entry, transaction, refusal.encode(position));
+    return new Rejected(refusal.toError());
+  }
+
+  private void recordOutcome(LogEntry entry, EncodedTransaction transaction, long outcome) {
+    RequestTable table =
+        transaction.kind() == RequestKind.PERMIT
+            ? permits.outcomes
+            : requests.getTable(transaction);
+    table.addRequest(outcome, entry.bytes(), transaction.requestOffset());
   }
 
   private long[] findSlotSequences(long commitPosition, int writeCount) {
@@ -443,17 +518,22 @@ public final class StoreState {
   }
 
   /** Applies {@code writes} at the next position and returns their slot sequences. */
-  private long[] writeRows(LogEntry entry, EncodedWrite[] writes) {
+  private long[] writeRows(LogEntry entry, EncodedWrite[] writes, long editNumber) {
     position = Math.max(position, reservedPosition) + 1;
     long[] slotSequences = new long[writes.length];
     for (int i = 0; i < writes.length; i++) {
       EncodedWrite write = writes[i];
       rows.putRow(
           write.key(),
-          Row.computeLength(write.key(), write.valueLength()),
+          Row.computeLength(write.key(), editNumber, write.valueLength()),
           row ->
               row.encode(
-                  write.key(), position, entry.bytes(), write.valueOffset(), write.valueLength()));
+                  write.key(),
+                  position,
+                  editNumber,
+                  entry.bytes(),
+                  write.valueOffset(),
+                  write.valueLength()));
       slotHashSum += hashSlot(write.key().getSlot());
       slotSequences[i] =
           outbox.addRecord(position, write.key(), write.valueLength() == Row.NO_VALUE);
@@ -461,7 +541,7 @@ public final class StoreState {
     return slotSequences;
   }
 
-  private static long hashSlot(int slot) {
+  static long hashSlot(int slot) {
     return Hashing.komihash5_0().hashLongToLong(slot);
   }
 
@@ -480,7 +560,10 @@ public final class StoreState {
   }
 
   private void collectTombstone(OutboxRecord delete) {
-    if (rows.removeRow(delete.key(), delete.position())) {
+    Row row = rows.findRow(delete.key());
+    if (row != null && row.getPosition() == delete.position()) {
+      permits.raiseTombstoneFloor(delete.key().getSlot(), row.getEditNumber());
+      rows.removeRow(delete.key());
       collectedThrough = delete.position();
     }
   }

@@ -2,6 +2,7 @@ package dev.fencecache.store.group;
 
 import static dev.fencecache.store.RecordingCallback.recordCall;
 import static dev.fencecache.store.Transactions.createDelete;
+import static dev.fencecache.store.Transactions.createEntry;
 import static dev.fencecache.store.Transactions.createPut;
 import static dev.fencecache.store.Transactions.createTransaction;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -10,10 +11,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
-import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.SlotCounts;
@@ -109,7 +110,7 @@ class GroupMemberTest {
     var commit = startCommit();
     network.runFor(WINDOW);
 
-    member.applyEntry(LogEntry.encode(0, member.getState().historyId(), 0, List.of()));
+    member.applyEntry(createEntry(0, member.getState().historyId(), 0, List.of()));
 
     assertThat(commit.isDone()).isFalse();
   }
@@ -251,11 +252,12 @@ class GroupMemberTest {
   }
 
   @Test
-  void chosenIdCommitsOnceForTenMinutes() {
-    var first = startChosenCommit(1);
+  void permitCommitsOnceForTenMinutes() {
+    Permit permit = drawPermit();
+    var first = startPermitCommit(permit);
     commitEntries();
-    commitPeriodically(Limits.CHOSEN_REQUEST_ID_RETENTION.minusSeconds(5));
-    var repeat = startChosenCommit(1);
+    commitPeriodically(RequestRetention.MAX_RETENTION.minusSeconds(5));
+    var repeat = startPermitCommit(permit);
     commitEntries();
 
     assertThat(readOutbox(0).getErrorCode()).isEqualTo(ErrorCode.TRUNCATED);
@@ -264,10 +266,35 @@ class GroupMemberTest {
   }
 
   @Test
+  void concurrentDrawsShareOneEntry() {
+    var first = startDraw(2);
+    var second = startDraw(3);
+    network.runFor(WINDOW);
+    assertThat(uncommittedEntries).hasSize(1);
+    assertThat(first.isDone()).isFalse();
+
+    commitEntries();
+
+    assertThat(first.getResult()).map(Permit::number).containsExactly(1L, 2L);
+    assertThat(second.getResult()).map(Permit::number).containsExactly(3L, 4L, 5L);
+  }
+
+  @Test
+  void deposedLeaderDrawsNoPermit() {
+    var draw = startDraw(1);
+    network.runFor(WINDOW);
+
+    member.setRole(Mode.FOLLOWER, "primary-2");
+    commitEntries();
+
+    assertThat(draw.getErrorCode()).isEqualTo(ErrorCode.NOT_PRIMARY);
+  }
+
+  @Test
   void generatedIdCommitsOnceForTenMinutesWhileMemorySuffices() {
     var transaction = createTransaction(createPut("key", "generated"));
     member.commit(transaction, new RecordingCallback<>());
-    commitPeriodically(Limits.CHOSEN_REQUEST_ID_RETENTION.minusSeconds(5));
+    commitPeriodically(RequestRetention.MAX_RETENTION.minusSeconds(5));
 
     RecordingCallback<Receipt> repeat =
         recordCall(callback -> member.commit(transaction, callback));
@@ -293,27 +320,31 @@ class GroupMemberTest {
     long nowMillis = process.getClock().readWallMillis();
     RequestId committedId = RequestId.createTimestamped(1, (byte) 0, nowMillis);
     RequestId undeliveredId = RequestId.createTimestamped(2, (byte) 0, nowMillis);
-    var transaction = new TransactionRequest(committedId, List.of(createPut("key", "chosen")));
+    var transaction = new TransactionRequest(committedId, List.of(createPut("key", "first")));
     member.commit(transaction, new RecordingCallback<>());
     commitPeriodically(Duration.ofSeconds(ageSeconds));
 
-    var repeat = startChosenCommit(committedId);
+    var repeat = startOutcomeQuery(committedId);
     commitEntries();
     assertThat(readKeys(1).getResult().getFirst().value()).asString(UTF_8).isEqualTo("value");
-    var firstDelivery = startChosenCommit(undeliveredId);
+    var undelivered = startOutcomeQuery(undeliveredId);
     commitEntries();
 
-    assertThat(List.of(repeat, firstDelivery))
-        .allMatch(
-            call -> isKept ? call.hasSucceeded() : call.getErrorCode() == ErrorCode.INDETERMINATE);
+    assertThat(repeat.hasSucceeded()).isEqualTo(isKept);
+    assertThat(undelivered.getErrorCode())
+        .isEqualTo(isKept ? ErrorCode.CANCELLED : ErrorCode.INDETERMINATE);
+    if (!isKept) {
+      assertThat(repeat.getErrorCode()).isEqualTo(ErrorCode.INDETERMINATE);
+    }
   }
 
   @Test
   void queuedRepeatCommitsOnceAfterLongPause() {
-    startChosenCommit(1);
+    Permit permit = drawPermit();
+    startPermitCommit(permit);
     commitEntries();
 
-    var repeat = startChosenCommit(1);
+    var repeat = startPermitCommit(permit);
     process.pause();
     network.runFor(Duration.ofHours(1));
     process.resume();
@@ -323,16 +354,17 @@ class GroupMemberTest {
   }
 
   @Test
-  void limitOfChosenIdsRefusesOnlyNewOnesUntilOldOnesExpire() {
+  void limitOfPermitOutcomesRefusesOnlyNewPermitsAndOnlyBriefly() {
     member.setMaxRequestBytes(Long.MAX_VALUE, StoreState.REQUEST_MEMORY_BYTES);
-    startChosenCommit(1);
+    Permit first = drawPermit();
+    startPermitCommit(first);
     commitEntries();
 
-    var excess = startChosenCommit(2);
-    var repeat = startChosenCommit(1);
+    var excess = startPermitCommit(drawPermit());
+    var repeat = startPermitCommit(first);
     var generated = startCommit();
-    commitPeriodically(Limits.CHOSEN_REQUEST_ID_RETENTION.plusSeconds(10));
-    var later = startChosenCommit(2);
+    commitPeriodically(Duration.ofSeconds(5));
+    var later = startPermitCommit(drawPermit());
     commitEntries();
 
     assertThat(excess.getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
@@ -344,22 +376,23 @@ class GroupMemberTest {
   @Test
   void generatedIdOutlivesOutboxThatReachedItsByteLimit() {
     var transaction =
-        new TransactionRequest(new RequestId(-1, 1), List.of(createPut("key", "chosen")));
+        new TransactionRequest(new RequestId(-1, 1), List.of(createPut("key", "first")));
     member.commit(transaction, new RecordingCallback<>());
     for (int i = 0; i < 1000; i++) {
       startCommit();
       commitEntries();
     }
 
-    var repeat = startChosenCommit(1);
+    var repeat = startOutcomeQuery(transaction.requestId());
     commitEntries();
 
     assertThat(repeat.getResult().position()).isEqualTo(1);
   }
 
   @Test
-  void leaderOfRestoredSnapshotServesOnlyInNewHistoryAndKeepsChosenIds() {
-    startChosenCommit(1);
+  void leaderOfRestoredSnapshotServesOnlyInNewHistoryAndKeepsOutcomes() {
+    Permit permit = drawPermit();
+    startPermitCommit(permit);
     commitEntries();
     var before = new LogPosition(member.getState().historyId(), 1);
     for (int i = 0; i < 2; i++) {
@@ -372,7 +405,7 @@ class GroupMemberTest {
       commitEntries();
     }
 
-    var repeat = startChosenCommit(1);
+    var repeat = startPermitCommit(permit);
     commitEntries();
 
     assertThat(member.getLineage().forks()).hasSize(2).endsWith(before);
@@ -456,14 +489,24 @@ class GroupMemberTest {
     }
   }
 
-  private RecordingCallback<Receipt> startChosenCommit(long id) {
-    return startChosenCommit(new RequestId(-1, id));
+  private RecordingCallback<List<Permit>> startDraw(int count) {
+    return recordCall(callback -> member.drawPermits(count, callback));
   }
 
-  private RecordingCallback<Receipt> startChosenCommit(RequestId id) {
-    var transaction =
-        new TransactionRequest(id, List.of(createPut("key", "chosen")), /* callerChosenId= */ true);
+  private Permit drawPermit() {
+    var draw = startDraw(1);
+    commitEntries();
+    return draw.getResult().getFirst();
+  }
+
+  private RecordingCallback<Receipt> startPermitCommit(Permit permit) {
+    var transaction = new TransactionRequest(permit, List.of(createPut("key", "first")));
     return recordCall(callback -> member.commit(transaction, callback));
+  }
+
+  private RecordingCallback<Receipt> startOutcomeQuery(RequestId id) {
+    var query = new TransactionRequest(id, List.of(createPut("key", "first"))).toOutcomeQuery();
+    return recordCall(callback -> member.commit(query, callback));
   }
 
   private RecordingCallback<Receipt> startCommit() {

@@ -12,8 +12,8 @@ import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.CommitAttempt;
 import dev.fencecache.core.data.ErrorCode;
-import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.TransactionRequest;
@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Test;
 
 /** Each decision is taken by a state that was loaded from a snapshot, as after a restart. */
 class RequestDeduplicatorTest {
-  private static final Duration RETENTION = Limits.CHOSEN_REQUEST_ID_RETENTION;
+  private static final Duration RETENTION = RequestRetention.MAX_RETENTION;
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
   private final SimulatedNetwork network = new SimulatedNetwork(1);
@@ -107,37 +107,70 @@ class RequestDeduplicatorTest {
     assertThat(repeats)
         .map(repeat -> commitTransaction(repeat).getErrorCode())
         .containsOnly(ErrorCode.INDETERMINATE);
-    assertThat(commitTransaction(createRepeat(nowMillis)).hasSucceeded()).isTrue();
+    assertThat(commitTransaction(createRepeat(nowMillis)).getErrorCode())
+        .isEqualTo(ErrorCode.CANCELLED);
   }
 
   @Test
   void restartDoesNotPostponeExpiry() {
-    member.setMaxRequestBytes(Long.MAX_VALUE, StoreState.REQUEST_MEMORY_BYTES);
-    List<Write> writes = List.of(createPut("key", "value"));
-    commitTransaction(
-        new TransactionRequest(new RequestId(-1, 1), writes, /* callerChosenId= */ true));
+    TransactionRequest edit = createEdit(drawPermit(), createPut("key", "value"));
+    commitTransaction(edit);
     advanceTime(RETENTION.minusSeconds(2));
     reloadSnapshot();
-    var next = new TransactionRequest(new RequestId(-1, 2), writes, /* callerChosenId= */ true);
 
-    assertThat(commitTransaction(next).getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(commitTransaction(edit).hasSucceeded()).isTrue();
     advanceTime(Duration.ofSeconds(4));
-    assertThat(commitTransaction(next).hasSucceeded()).isTrue();
+    assertThat(commitTransaction(edit).getErrorCode()).isEqualTo(ErrorCode.EXPIRED);
   }
 
   @Test
-  void writesFormat2UntilAllMembersReadFormat3AndKeepsItsIds() {
-    member.setFormat3Check(() -> false);
-    TransactionRequest transaction = createAttempt(0, null);
-    long position = commitTransaction(transaction).getResult().position();
-    assertThat(reloadSnapshot()).isEqualTo(2);
+  void cancelledIdNeverCommits() {
+    RequestId id = RequestId.createTimestamped(1, (byte) 0, process.getClock().readWallMillis());
+    TransactionRequest delayed =
+        new TransactionRequest(id, List.of(createPut("key", "value")))
+            .withAttempt(createAttempt(0, null).attempt());
 
-    member.setFormat3Check(() -> true);
-    advanceTime(Duration.ofSeconds(1));
-    member.setFormat3Check(() -> false);
+    assertThat(commitTransaction(delayed.toOutcomeQuery()).getErrorCode())
+        .isEqualTo(ErrorCode.CANCELLED);
+    assertThat(commitTransaction(delayed).getErrorCode()).isEqualTo(ErrorCode.CANCELLED);
+    // The record is dropped while the position stays that of the attempt's start.
+    advanceTime(RETENTION.plusSeconds(2));
+    assertThat(commitTransaction(delayed).getErrorCode()).isEqualTo(ErrorCode.TRUNCATED);
+  }
 
-    assertThat(reloadSnapshot()).isEqualTo(3);
-    assertThat(commitTransaction(transaction).getResult().position()).isEqualTo(position);
+  @Test
+  void permitFromBeforeRestoreNeverCommits() {
+    Permit earlier = drawPermit();
+    reloadSnapshot();
+
+    assertThat(commitTransaction(createEdit(earlier, createPut("key", "old"))).getErrorCode())
+        .isEqualTo(ErrorCode.EXPIRED);
+    assertThat(commitTransaction(createEdit(drawPermit(), createPut("key", "new"))).hasSucceeded())
+        .isTrue();
+  }
+
+  @Test
+  void appliesPermitOnlyAfterItsPredecessor() {
+    TransactionRequest first = createEdit(drawPermit(), createPut("key", "first"));
+    TransactionRequest second =
+        createEdit(drawPermit(), createPut("key", "second"))
+            .withAttempt(createAttempt(0, first.requestId()).attempt());
+
+    assertThat(commitTransaction(second).getErrorCode()).isEqualTo(ErrorCode.BEHIND);
+    assertThat(commitTransaction(first).hasSucceeded()).isTrue();
+    assertThat(commitTransaction(second).hasSucceeded()).isTrue();
+  }
+
+  @Test
+  void smallTableOfOutcomesRefusesNoFreshPermit() {
+    // The outcomes of 5 s fill the table, as 25,000 a second do with a heap of 160 MiB.
+    member.setMaxRequestBytes(Long.MAX_VALUE, 125L * StoreState.REQUEST_MEMORY_BYTES);
+
+    for (int index = 0; index < 2000; index++) {
+      commitTransaction(createEdit(drawPermit(), createPut("key", "value"))).getResult();
+    }
+
+    assertThat(member.getState().position()).isEqualTo(2000);
   }
 
   @Test
@@ -153,9 +186,19 @@ class RequestDeduplicatorTest {
 
   private static TransactionRequest createRepeat(long wallMillis) {
     return new TransactionRequest(
-        RequestId.createTimestamped(1, (byte) 0, wallMillis),
-        List.of(createPut("key", "value")),
-        /* callerChosenId= */ true);
+            RequestId.createTimestamped(1, (byte) 0, wallMillis),
+            List.of(createPut("key", "value")))
+        .toOutcomeQuery();
+  }
+
+  private static TransactionRequest createEdit(Permit permit, Write write) {
+    return new TransactionRequest(permit, List.of(write));
+  }
+
+  private Permit drawPermit() {
+    RecordingCallback<List<Permit>> draw = recordCall(callback -> member.drawPermits(1, callback));
+    network.runFor(Duration.ofMillis(20));
+    return draw.getResult().getFirst();
   }
 
   private TransactionRequest createAttempt(long epoch, RequestId predecessorId) {
@@ -181,15 +224,13 @@ class RequestDeduplicatorTest {
     network.runFor(Duration.ofMillis(20));
   }
 
-  /** Returns the snapshot's format version. */
-  private int reloadSnapshot() {
+  private void reloadSnapshot() {
     try (Snapshot snapshot = member.openSnapshot(true)) {
       byte[] header = snapshot.readBlock(100_000);
       var loader = new SnapshotLoader(header);
       assertThat(loader.addBlock(snapshot.readBlock(100_000))).isTrue();
       member.restoreState(loader.getState());
       network.runFor(Duration.ofMillis(20));
-      return header[0];
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.fencecache.store.raft;
 
+import static dev.fencecache.store.Transactions.createEntry;
 import static dev.fencecache.store.Transactions.createPut;
 import static dev.fencecache.store.Transactions.createTransaction;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -140,7 +141,7 @@ class FailoverIT {
     String leaderId = group.waitForLeader();
     List<String> followerIds = TestGroup.listOthers(leaderId);
     LogEntry entry =
-        LogEntry.encode(
+        createEntry(
             0, receipt.historyId(), 0, List.of(createTransaction(createPut("key", "delayed"))));
     var committed = new AtomicBoolean();
     long deadlineNanos = System.nanoTime() + CALL_TIMEOUT.toNanos();

@@ -1,5 +1,6 @@
 package dev.fencecache.store.raft;
 
+import static dev.fencecache.store.Transactions.createEntry;
 import static dev.fencecache.store.Transactions.createPut;
 import static dev.fencecache.store.Transactions.createTransaction;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -177,7 +178,7 @@ class RecoveryIT {
     long uncommittedIndex = log.getNextIndex();
     group.isolateMember(oldLeaderId);
     LogEntry entry =
-        LogEntry.encode(
+        createEntry(
             1,
             group.getState(oldLeaderId).historyId(),
             0,
@@ -355,7 +356,7 @@ class RecoveryIT {
   private long appendUncommittedEntries(String leaderId) throws IOException {
     RatisMember leader = group.getRatis(leaderId);
     long firstIndex = leader.getLog().getNextIndex();
-    LogEntry barrier = LogEntry.encode(1, group.getState(leaderId).historyId(), 0, List.of());
+    LogEntry barrier = createEntry(1, group.getState(leaderId).historyId(), 0, List.of());
     group.isolateMember(leaderId);
     for (int count = 0; count < 200; count++) {
       var _ = leader.submitEntry(barrier);

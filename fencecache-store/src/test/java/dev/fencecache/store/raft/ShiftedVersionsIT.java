@@ -1,5 +1,6 @@
 package dev.fencecache.store.raft;
 
+import static dev.fencecache.store.Transactions.convertEntry;
 import static dev.fencecache.store.Transactions.createConditionalPut;
 import static dev.fencecache.store.Transactions.createDelete;
 import static dev.fencecache.store.Transactions.createPut;
@@ -11,7 +12,6 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Write;
-import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.store.disk.IoMode;
 import dev.fencecache.store.disk.SnapshotFile;
 import dev.fencecache.store.disk.StoreDirectory;
@@ -47,9 +47,12 @@ class ShiftedVersionsIT {
   private static final long HISTORY_ID = 7;
   private static final int SNAPSHOT_INDEX = 3;
   private static final int MAX_SEGMENT_ENTRY_COUNT = 16;
-  private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(5);
 
-  private record Entry(long term, LogEntry content) {}
+  private record Entry(long term, LogEntry content) {
+    Entry {
+      content = convertEntry(content, 2);
+    }
+  }
 
   private final List<Entry> log = new ArrayList<>();
   private TestGroup group;
@@ -119,29 +122,6 @@ class ShiftedVersionsIT {
     }
 
     group.startAll();
-
-    assertWriteSurvives();
-  }
-
-  @ParameterizedTest(name = "followerShifted={0}")
-  @ValueSource(booleans = {true, false})
-  void followerComparesItsRowsWithLeaderOfEarlierRelease(boolean followerShifted) throws Exception {
-    createLog(/* shifted= */ false, /* pageCount= */ 0);
-    writeDirectory("primary-2", log.size() - 1, followerShifted, "primary-1");
-    writeDirectory("primary-3", log.size() - 1, followerShifted, "primary-1");
-    // Only the member with the longest log passes the start-up gates.
-    appendWrite(2, createPut("other", "value"));
-    writeDirectory("primary-1", log.size() - 1, /* shifted= */ false, "primary-1");
-    group.startEarlierRelease("primary-1");
-    group.startMember("primary-2");
-    group.startMember("primary-3");
-
-    for (String id : TestGroup.listOthers("primary-1")) {
-      group.waitUntil(() -> group.getState(id).mode() != Mode.UNAVAILABLE || hasDiverged(id));
-      assertThat(hasDiverged(id)).as("divergence of %s", id).isEqualTo(followerShifted);
-    }
-    group.stopMember("primary-1");
-    group.startMember("primary-1");
 
     assertWriteSurvives();
   }
@@ -221,43 +201,6 @@ class ShiftedVersionsIT {
     assertEveryMemberHasVersion(readVersion(shifted));
   }
 
-  @ParameterizedTest(name = "restartedFollowerCount={0}")
-  @ValueSource(ints = {0, 1, 2})
-  void followersDigestRevealsStateInLeadersMemory(int restartedFollowerCount) throws Exception {
-    appendFirstTerm(/* pageCount= */ 96);
-    appendStartEntry(2);
-    List<String> followerIds = TestGroup.listOthers("primary-3");
-    for (String id : followerIds) {
-      writeDirectory(id, log.size() - 1, /* shifted= */ false, "primary-3");
-    }
-    // Only the member with the longest log passes the start-up gates.
-    appendWrite(2, createPut("other", "value"));
-    writeDirectory("primary-3", SNAPSHOT_INDEX, /* shifted= */ true, "primary-3");
-    // A new snapshot would save the shift.
-    group.setMinLogBytes(256L << 20);
-    group.startEarlierRelease("primary-3");
-    followerIds.forEach(group::startMember);
-    group.waitUntil(() -> followerIds.stream().allMatch(this::hasDiverged));
-    group.stopMember("primary-3");
-    // A real leader of that release has the shift only in memory.
-    writeSnapshot("primary-3", SNAPSHOT_INDEX, /* shifted= */ false);
-    for (String id : followerIds.subList(0, restartedFollowerCount)) {
-      group.waitUntil(() -> !group.isReachable(id, "primary-3"));
-      group.stopMember(id);
-      group.startMember(id);
-    }
-    if (restartedFollowerCount == 1) {
-      // Its stop record lets the follower win an election without primary-3.
-      assertThat(TestGroup.pollCondition(() -> !group.findPrimaries().isEmpty(), ELECTION_TIMEOUT))
-          .as("a diverged member serves")
-          .isFalse();
-    }
-
-    group.startMember("primary-3");
-
-    assertEveryMemberHasVersion(readVersion(/* shifted= */ true));
-  }
-
   private void assertEveryMemberHasVersion(long expectedVersion) {
     group.waitForLeader();
     Receipt receipt = group.commitValue("other", "value");
@@ -273,14 +216,10 @@ class ShiftedVersionsIT {
     appendFirstTerm(pageCount);
     long position = createState(log.size() - 1, shifted).getPosition();
     appendStartEntry(2);
-    var header = new LogEntry.Header(0, HISTORY_ID, position, 0, 0, 0, 0);
+    var header = LogEntry.Header.createUntimed(0, HISTORY_ID, position, 0, 0);
     log.add(
         new Entry(
             2, LogEntry.encode(header, List.of(createTransaction(createPut("other", "value"))))));
-  }
-
-  private boolean hasDiverged(String id) {
-    return group.getCount(id, "raft_diverged_states_total") > 0;
   }
 
   private List<String> listDivergedMembers() {
@@ -323,12 +262,12 @@ class ShiftedVersionsIT {
   }
 
   private void appendStartEntry(long term) {
-    var header = new LogEntry.Header(0, HISTORY_ID, 0, 0, 0, term * 1_000_000, 0);
+    var header = LogEntry.Header.createUntimed(0, HISTORY_ID, 0, term * 1_000_000, 0);
     log.add(new Entry(term, LogEntry.encode(header, List.of())));
   }
 
   private void appendWrite(long term, Write write) {
-    var header = new LogEntry.Header(0, HISTORY_ID, 0, 0, 0, 0, 0);
+    var header = LogEntry.Header.createUntimed(0, HISTORY_ID, 0, 0, 0);
     log.add(new Entry(term, LogEntry.encode(header, List.of(createTransaction(write)))));
   }
 

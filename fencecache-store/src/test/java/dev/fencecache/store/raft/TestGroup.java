@@ -137,11 +137,6 @@ final class TestGroup implements AutoCloseable {
     startProcess(id, new SecureRandom().nextLong(1, Long.MAX_VALUE));
   }
 
-  /** Starts a member that writes format 2, and that the others take for an earlier release. */
-  void startEarlierRelease(String id) {
-    startProcess(id, RaftMessage.NO_PROCESS_ID);
-  }
-
   private void startProcess(String id, long processId) {
     var runtime = new NettyRuntime(id, TRANSPORT);
     var settings =
@@ -163,9 +158,6 @@ final class TestGroup implements AutoCloseable {
                     () -> computeFreeBytes(id),
                     processId,
                     fatalErrors::add));
-    if (processId == RaftMessage.NO_PROCESS_ID) {
-      runtime.execute(() -> node.getMember().setFormat3Check(() -> false));
-    }
     runtimes.put(id, runtime);
     nodes.put(id, node);
     publishAddress(

@@ -1,6 +1,7 @@
 package dev.fencecache.store.replication;
 
 import static dev.fencecache.store.RecordingCallback.recordCall;
+import static dev.fencecache.store.Transactions.createEntry;
 import static dev.fencecache.store.Transactions.createPut;
 import static dev.fencecache.store.Transactions.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -42,7 +43,7 @@ class ReplicaTest {
   /** The backlog holds about four seconds of writes. */
   private static final StoreSettings SETTINGS =
       new StoreSettings(
-          1e6, Duration.ofSeconds(60), 100_000, Duration.ZERO, 500, 10_000, 10_000, 100_000);
+          1e6, Duration.ofSeconds(60), 100_000, Duration.ZERO, 610, 10_000, 12_200, 122_000);
 
   private final SimulatedNetwork network = new SimulatedNetwork(1);
   private final SimulatedProcess process = network.startProcess("replica-1");
@@ -65,7 +66,7 @@ class ReplicaTest {
                   members
                       .getFirst()
                       .applyEntry(
-                          LogEntry.encode(encoder.get().getProposalId(), historyId, 0, List.of())));
+                          createEntry(encoder.get().getProposalId(), historyId, 0, List.of())));
       member.setRole(members.isEmpty() ? Mode.PRIMARY : Mode.FOLLOWER, "primary-1");
       memberProcess.listen(member.wrapHandler((connection, message) -> {}));
       members.add(member);
@@ -282,7 +283,7 @@ class ReplicaTest {
 
   private void commitWrite(Write write) {
     writeCount++;
-    LogEntry entry = LogEntry.encode(0, historyId, 0, List.of(createTransaction(write)));
+    LogEntry entry = createEntry(0, historyId, 0, List.of(createTransaction(write)));
     members.forEach(member -> member.applyEntry(entry));
   }
 

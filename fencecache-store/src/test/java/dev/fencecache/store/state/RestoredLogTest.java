@@ -1,5 +1,6 @@
 package dev.fencecache.store.state;
 
+import static dev.fencecache.store.Transactions.createEntry;
 import static dev.fencecache.store.Transactions.createPut;
 import static dev.fencecache.store.Transactions.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -133,7 +134,7 @@ class RestoredLogTest {
   }
 
   private static LogEntry createWrite(String value) {
-    return LogEntry.encode(0, HISTORY_ID, 0, List.of(createTransaction(createPut("key", value))));
+    return createEntry(0, HISTORY_ID, 0, List.of(createTransaction(createPut("key", value))));
   }
 
   private LogEntry createFailover(long clockSeconds) {
@@ -147,7 +148,8 @@ class RestoredLogTest {
   private LogEntry createStart(long clockSeconds, long historyId, long childHistoryId) {
     long startPosition = EPOCH_MICROS + clockSeconds * 1_000_000;
     return LogEntry.encode(
-        new LogEntry.Header(random.nextLong(), historyId, 0, 0, 0, startPosition, childHistoryId),
+        LogEntry.Header.createUntimed(
+            random.nextLong(), historyId, 0, startPosition, childHistoryId),
         List.of());
   }
 }

@@ -1,6 +1,8 @@
 package dev.fencecache.store.state;
 
+import static dev.fencecache.store.Transactions.convertEntry;
 import static dev.fencecache.store.Transactions.createDelete;
+import static dev.fencecache.store.Transactions.createEntry;
 import static dev.fencecache.store.Transactions.createPut;
 import static dev.fencecache.store.Transactions.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.fencecache.core.data.CommitAttempt;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.RequestKind;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import java.util.List;
@@ -76,9 +79,9 @@ class StateDigestTest {
     StoreState state = createStateWithEpochs(1, 2);
     assertSnapshotKeepsDigest(state);
 
-    applyFormat3Entry(state, /* expiredThroughMillis= */ 1_000_000, List.of());
+    applyTimedEntry(state, /* expiredThroughMillis= */ 1_000_000, List.of());
 
-    assertThat(state.getRequestCount(false)).isZero();
+    assertThat(state.getRequestCount(RequestKind.GENERATED)).isZero();
     assertSnapshotKeepsDigest(state);
   }
 
@@ -90,7 +93,7 @@ class StateDigestTest {
             createDelete("b"),
             createPut("a", "2".repeat(500)),
             createDelete("c"));
-    state.applyEntry(LogEntry.encode(0, HISTORY_ID, 2, List.of()), _ -> {});
+    state.applyEntry(createEntry(0, HISTORY_ID, 2, List.of()), _ -> {});
 
     assertSnapshotKeepsDigest(state);
   }
@@ -99,7 +102,7 @@ class StateDigestTest {
   void appliesTruncationOfDivergedLeaderWithHigherPosition() {
     StoreState state = createState(createPut("a", "1"));
 
-    state.applyEntry(LogEntry.encode(0, HISTORY_ID, 7, List.of()), _ -> {});
+    state.applyEntry(createEntry(0, HISTORY_ID, 7, List.of()), _ -> {});
 
     assertThat(state.getOutbox().getTruncatedThrough()).isEqualTo(1);
   }
@@ -121,7 +124,8 @@ class StateDigestTest {
             0,
             0,
             new long[Key.SLOT_COUNT],
-            requestFields));
+            requestFields,
+            new long[0]));
   }
 
   /** Returns an upgraded state in which one writer has committed in each of {@code epochs}. */
@@ -130,18 +134,18 @@ class StateDigestTest {
     for (long epoch : epochs) {
       var attempt =
           new CommitAttempt(9, epoch, new LogPosition(HISTORY_ID, state.getPosition()), null);
-      applyFormat3Entry(
+      applyTimedEntry(
           state, 0, List.of(createTransaction(createPut("a", "2")).withAttempt(attempt)));
     }
     return state;
   }
 
-  private static void applyFormat3Entry(
+  private static void applyTimedEntry(
       StoreState state, long expiredThroughMillis, List<TransactionRequest> transactions) {
     var time = new LogEntry.Time(expiredThroughMillis + 1000, 1_800_000_000_000L);
     var header =
         new LogEntry.Header(
-            0, HISTORY_ID, 0, expiredThroughMillis, expiredThroughMillis, 0, 0, time);
+            0, HISTORY_ID, 0, expiredThroughMillis, expiredThroughMillis, 0, 0, time, 0);
     state.applyEntry(
         LogEntry.encode(header, transactions),
         outcome -> assertThat(outcome).isInstanceOf(StoreState.Committed.class));
@@ -151,8 +155,13 @@ class StateDigestTest {
   private static StoreState createState(Write... writes) {
     var state = new StoreState();
     state.applyEntry(
-        LogEntry.encode(
-            0, HISTORY_ID, 0, Stream.of(writes).map(write -> createTransaction(write)).toList()),
+        convertEntry(
+            createEntry(
+                0,
+                HISTORY_ID,
+                0,
+                Stream.of(writes).map(write -> createTransaction(write)).toList()),
+            2),
         _ -> {});
     return state;
   }

@@ -1,5 +1,6 @@
 package dev.fencecache.store.state;
 
+import static dev.fencecache.store.Transactions.createEntry;
 import static dev.fencecache.store.Transactions.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -73,8 +74,7 @@ class StoreStateModelTest {
       addToModel(transaction);
       int retriedIndex = random.nextInt(truncatedThrough, transactions.size());
       LogEntry entry =
-          LogEntry.encode(
-              0, 1, truncatedThrough, List.of(transaction, transactions.get(retriedIndex)));
+          createEntry(0, 1, truncatedThrough, List.of(transaction, transactions.get(retriedIndex)));
       var outcomes = new ArrayList<Outcome>();
       entries.add(member.applyEntry(entry, outcomes::add));
       replica.replayEntry(entries.getLast());

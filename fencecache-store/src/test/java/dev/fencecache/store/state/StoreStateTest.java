@@ -2,6 +2,7 @@ package dev.fencecache.store.state;
 
 import static dev.fencecache.store.Transactions.createConditionalPut;
 import static dev.fencecache.store.Transactions.createDelete;
+import static dev.fencecache.store.Transactions.createEntry;
 import static dev.fencecache.store.Transactions.createPut;
 import static dev.fencecache.store.Transactions.createTransaction;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -56,7 +57,7 @@ class StoreStateTest {
     applyWrites(createDelete("a"));
     applyWrites(createPut("b", "1"));
 
-    state.applyEntry(LogEntry.encode(0, HISTORY_ID, 3, List.of()), outcome -> {});
+    state.applyEntry(createEntry(0, HISTORY_ID, 3, List.of()), outcome -> {});
 
     assertThat(state.getRowCount()).isEqualTo(1);
     assertThat(state.readRow(KEY)).isEqualTo(new Answer(HISTORY_ID, null, Answer.NO_VERSION, 2, 3));
@@ -90,8 +91,7 @@ class StoreStateTest {
   @Test
   void refusesEntryOfAnotherHistory() {
     applyWrites(createPut("a", "1"));
-    var entry =
-        LogEntry.encode(0, HISTORY_ID + 1, 0, List.of(createTransaction(createDelete("a"))));
+    var entry = createEntry(0, HISTORY_ID + 1, 0, List.of(createTransaction(createDelete("a"))));
 
     assertThatThrownBy(() -> state.applyEntry(entry, outcome -> {}))
         .hasMessageContaining("history_id");
@@ -99,10 +99,10 @@ class StoreStateTest {
 
   @Test
   void refusesEntryOfLaterFormatVersion() {
-    byte[] bytes = LogEntry.encode(0, HISTORY_ID, 0, List.of()).bytes().clone();
-    bytes[0] = 4;
+    byte[] bytes = createEntry(0, HISTORY_ID, 0, List.of()).bytes().clone();
+    bytes[0] = 5;
 
-    assertThatThrownBy(() -> new LogEntry(bytes)).hasMessageContaining("format_version=4");
+    assertThatThrownBy(() -> new LogEntry(bytes)).hasMessageContaining("format_version=5");
   }
 
   private Outcome applyWrites(Write... writes) {
@@ -111,7 +111,7 @@ class StoreStateTest {
 
   private Outcome applyTransaction(TransactionRequest transaction) {
     var outcomes = new ArrayList<Outcome>();
-    state.applyEntry(LogEntry.encode(0, HISTORY_ID, 0, List.of(transaction)), outcomes::add);
+    state.applyEntry(createEntry(0, HISTORY_ID, 0, List.of(transaction)), outcomes::add);
     return outcomes.getFirst();
   }
 }
