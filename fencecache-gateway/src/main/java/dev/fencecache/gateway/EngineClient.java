@@ -11,13 +11,13 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.gateway.command.ClusterClient;
 import dev.fencecache.gateway.command.SessionPosition;
 import dev.fencecache.gateway.shared.SessionFloors;
 import java.util.List;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /** One session of the Java client's engine, which all connections of a gateway share. */
@@ -25,7 +25,6 @@ public final class EngineClient implements ClusterClient, SessionFloors {
   private final ClientEngine engine;
   private final SessionState session;
   private final SessionPosition sessionPosition = new SessionPosition(this::getLineage);
-  private LongConsumer peerWriteListener = keyHash -> {};
 
   /** Opens a session of {@code engine}, which must run on the gateway's event loop. */
   public EngineClient(ClientEngine engine) {
@@ -68,8 +67,8 @@ public final class EngineClient implements ClusterClient, SessionFloors {
   }
 
   @Override
-  public void setPeerWriteListener(LongConsumer listener) {
-    peerWriteListener = listener;
+  public void drawPermits(int count, ResultCallback<List<Permit>> callback) {
+    engine.drawPermits(count, callback);
   }
 
   @Override
@@ -92,11 +91,6 @@ public final class EngineClient implements ClusterClient, SessionFloors {
   public void raiseKeyFloor(long keyHash, LogPosition floor) {
     sessionPosition.observePosition(floor);
     engine.raiseKeyFloor(session, keyHash, floor);
-  }
-
-  @Override
-  public void recordPeerWrite(long keyHash) {
-    peerWriteListener.accept(keyHash);
   }
 
   @Override

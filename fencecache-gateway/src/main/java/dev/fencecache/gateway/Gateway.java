@@ -3,17 +3,15 @@ package dev.fencecache.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fencecache.gateway.command.ClusterClient;
-import dev.fencecache.gateway.command.PauseMonitor;
-import dev.fencecache.gateway.command.ResendIndex.SavedEntry;
 import dev.fencecache.gateway.connection.ConnectionRegistry;
 import dev.fencecache.gateway.http.HttpConnection;
+import dev.fencecache.gateway.resp.RedisWriteMode;
 import dev.fencecache.gateway.resp.RespConnection;
 import dev.fencecache.transport.NettyRuntime;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import java.net.InetSocketAddress;
-import java.util.List;
 
 /**
  * RESP and HTTP listeners in front of a client. They share the client's event loop, so a near-cache
@@ -32,24 +30,11 @@ public final class Gateway {
    * Starts to listen. Blocks, so call it off the event loop. Closing the runtime stops the gateway.
    */
   public Gateway(NettyRuntime runtime, ClusterClient client, GatewaySettings settings) {
-    this(runtime, client, settings, List.of());
-  }
-
-  /** Starts to listen, with the result of an earlier process's {@link #exportUnconfirmedWrites}. */
-  public Gateway(
-      NettyRuntime runtime,
-      ClusterClient client,
-      GatewaySettings settings,
-      List<SavedEntry> unconfirmedWrites) {
     this.runtime = runtime;
     this.settings = settings;
     registry =
         new ConnectionRegistry(
             client, settings.accessPolicy(), settings.limits(), runtime.getMetrics());
-    runtime.execute(() -> registry.setPauseMonitor(new PauseMonitor(runtime)));
-    runtime.execute(
-        () -> registry.getResendIndex().importEntries(unconfirmedWrites, runtime.readNanos()));
-    runtime.execute(() -> client.shareResendIndex(registry.getResendIndex()));
     respListener =
         runtime.bindServer(settings.respAddress(), settings.tls(), this::acceptRespChannel);
     httpListener =
@@ -58,10 +43,7 @@ public final class Gateway {
         () ->
             runtime.scheduleRepeating(
                 settings.limits().stallTimeout().toNanos() / STALL_CHECKS_PER_TIMEOUT,
-                () -> {
-                  registry.closeStalledConnections(runtime.readNanos());
-                  registry.getResendIndex().expireEntries(runtime.readNanos());
-                }));
+                () -> registry.closeStalledConnections(runtime.readNanos())));
   }
 
   public InetSocketAddress getRespAddress() {
@@ -74,18 +56,12 @@ public final class Gateway {
 
   /**
    * Stops accepting connections and requests, and runs {@code listener} once those already accepted
-   * are answered; a client would re-send a commit whose reply it did not get. Call it on the event
-   * loop.
+   * are answered. Call it on the event loop.
    */
   public void drain(Runnable listener) {
     var _ = respListener.close();
     var _ = httpListener.close();
     registry.drain(listener);
-  }
-
-  /** Returns the writes that callers may resend without an id. Call it on the event loop. */
-  public List<SavedEntry> exportUnconfirmedWrites() {
-    return registry.getResendIndex().exportEntries(runtime.readNanos());
   }
 
   private void acceptRespChannel(Channel channel) {
@@ -104,7 +80,8 @@ public final class Gateway {
         {"error":"OVERLOADED","message":"%s"}
         """;
     if (tryAccept(channel, refusalFormat)) {
-      HttpConnection.initializeChannel(registry, channel);
+      HttpConnection.initializeChannel(
+          registry, channel, settings.redisWriteMode() == RedisWriteMode.COMMIT);
     }
   }
 

@@ -85,23 +85,4 @@ class DeleteCountTest {
 
     assertThat(caller.sendCommands("DEL " + keys)).isEqualTo(joinLines(":1"));
   }
-
-  @Test
-  void keepsConditionsOfMultiBlock() {
-    client.putRow("a", "1");
-
-    assertThat(caller.sendCommands("MULTI", "DEL a", "DB.PUT b 1 IFVERSION 9", "EXEC"))
-        .contains("-CONFLICT");
-    assertThat(caller.sendCommands("MULTI", "DEL a x", "DB.PUT b 1 IFVERSION 0", "EXEC"))
-        .endsWith(joinLines("*2", ":1", ":2"));
-    assertThat(client.transactions).hasSize(1);
-  }
-
-  @Test
-  void refusesMultiBlockWithRequestId() {
-    assertThat(caller.sendCommands("MULTI", "DEL a", "DB.PUT b 1 ID edit-1", "EXEC", "PING"))
-        .contains("-ERR", "DB.DELETE")
-        .endsWith(joinLines("+PONG"));
-    assertThat(client.transactions).isEmpty();
-  }
 }

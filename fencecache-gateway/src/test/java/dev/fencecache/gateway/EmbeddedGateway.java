@@ -92,8 +92,12 @@ final class EmbeddedGateway {
   }
 
   Caller openHttp() {
+    return openHttp(/* acceptsPlainWrites= */ false);
+  }
+
+  Caller openHttp(boolean acceptsPlainWrites) {
     var channel = new EmbeddedChannel();
-    HttpConnection.initializeChannel(registry, channel);
+    HttpConnection.initializeChannel(registry, channel, acceptsPlainWrites);
     return new Caller(channel);
   }
 

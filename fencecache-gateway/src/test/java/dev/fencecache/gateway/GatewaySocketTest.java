@@ -35,7 +35,7 @@ class GatewaySocketTest {
           new GatewaySettings(
               anyPort,
               anyPort,
-              RedisWriteMode.REJECT,
+              RedisWriteMode.COMMIT,
               EmbeddedGateway.ANONYMOUS,
               null,
               EmbeddedGateway.LIMITS));

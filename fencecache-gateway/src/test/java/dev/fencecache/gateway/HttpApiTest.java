@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HttpApiTest {
   private final EmbeddedGateway gateway = new EmbeddedGateway(EmbeddedGateway.ANONYMOUS);
   private final ScriptedClient client = gateway.client;
-  private final Caller caller = gateway.openHttp();
+  private final Caller caller = gateway.openHttp(/* acceptsPlainWrites= */ true);
 
   @Test
   void readsAndCommitsRows() {
@@ -111,7 +111,8 @@ class HttpApiTest {
     "PUT, Bearer writer, 204"
   })
   void separatesReadAndCommitCredentials(String method, String authorization, int expectedStatus) {
-    Caller guest = new EmbeddedGateway(EmbeddedGateway.AUTHENTICATED).openHttp();
+    Caller guest =
+        new EmbeddedGateway(EmbeddedGateway.AUTHENTICATED).openHttp(/* acceptsPlainWrites= */ true);
 
     assertThat(
             guest.exchange(
@@ -248,7 +249,7 @@ class HttpApiTest {
     return caller.exchange(formatRequest(requestLine, body, headers));
   }
 
-  private static String formatRequest(String requestLine, String body, String... headers) {
+  static String formatRequest(String requestLine, String body, String... headers) {
     return requestLine
         + " HTTP/1.1\r\nHost: 127.0.0.1:8080\r\n"
         + Arrays.stream(headers).map(header -> header + "\r\n").collect(Collectors.joining())

@@ -11,10 +11,8 @@ import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
-import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.gateway.EmbeddedGateway.Caller;
 import dev.fencecache.gateway.resp.RedisWriteMode;
-import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,26 +24,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PipelineTest {
   private final EmbeddedGateway gateway = new EmbeddedGateway(EmbeddedGateway.ANONYMOUS);
   private final ScriptedClient client = gateway.client;
-  private final Caller caller = gateway.openResp(RedisWriteMode.REJECT);
+  private final Caller caller = gateway.openResp(RedisWriteMode.COMMIT);
 
   @BeforeEach
   void putFirstVersion() {
     client.putRow("a", "1");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"GET a;DB.PUT b first, -UNAVAILABLE", "DEL b, -UNAVAILABLE", "GET a;DB.PUT c 1, :3"})
-  void refusesCommitOfEndedConnectionOnlyAfterLaterWriteOfItsKey(String commands, String expected) {
-    Caller ended = gateway.openResp(RedisWriteMode.COMMIT);
-    gateway.client.paused = true;
-    ended.sendCommands(commands.split(";"));
-    ended.channel().pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
-    gateway.client.paused = false;
-    gateway.openResp(RedisWriteMode.COMMIT).sendCommands("DB.PUT b second");
-
-    gateway.client.resume();
-
-    assertThat(ended.receiveText()).contains(expected);
   }
 
   @Test
@@ -87,21 +70,6 @@ class PipelineTest {
     assertThat(readInFlight ? caller.receiveText() : caller.sendCommands("GET a"))
         .startsWith("-HISTORYCHANGED");
     assertThat(caller.sendCommands("GET a")).isEqualTo(joinLines("$1", "1"));
-  }
-
-  @Test
-  void marksOnlyRequestIdsThatTheCallerChose() {
-    caller.sendCommands(
-        "DB.PUT a 2 ID edit-1",
-        "DB.PUT a 3",
-        "MULTI",
-        "DB.PUT a 4",
-        "DB.PUT b 4 ID edit-2",
-        "EXEC");
-
-    assertThat(client.transactions)
-        .extracting(TransactionRequest::callerChosenId)
-        .containsExactly(true, false, true);
   }
 
   @Test
@@ -175,12 +143,12 @@ class PipelineTest {
         "DB.PUT a 2",
         "DB.PUT b 2",
         "DB.PUT c 2 IFVERSION 9",
-        "DB.PUT d 2 ID x",
+        "DB.PUT d 2 PERMIT " + client.drawPermit(),
         "DB.PUT e 2");
     client.resume();
 
     assertThat(caller.receiveText())
-        .endsWith(joinLines(":2", ":3", "-CONFLICT other version", ":4", ":5"));
+        .containsPattern(":2\r\n:3\r\n-CONFLICT other version.*\r\n:4\r\n:5\r\n$");
     assertThat(client.commitOptions)
         .map(CommitOptions::predecessorId)
         .containsExactly(
@@ -189,19 +157,6 @@ class PipelineTest {
             null,
             null,
             null);
-  }
-
-  @Test
-  void dropsUnsentCommitOfEndedConnectionAfterOutage() {
-    client.errorForKey =
-        key -> key.equals(Key.of("a")) ? new UnavailableException("no primary") : null;
-    client.paused = true;
-    caller.sendCommands("DB.PUT a 2", "DB.PUT b 2");
-    caller.channel().pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
-    client.resume();
-
-    assertThat(client.commitOptions.getFirst().abandonmentCheck().getAsBoolean()).isTrue();
-    assertThat(client.transactions).isEmpty();
   }
 
   @Test
@@ -223,7 +178,7 @@ class PipelineTest {
   void startsEachConnectionFromItsOwnProbe() {
     caller.sendCommands("GET a");
     client.putRow("a", "2");
-    gateway.openResp(RedisWriteMode.REJECT).sendCommands("GET a");
+    gateway.openResp(RedisWriteMode.COMMIT).sendCommands("GET a");
     caller.sendCommands("GET a");
 
     assertThat(client.requirements)
@@ -254,7 +209,7 @@ class PipelineTest {
   @ParameterizedTest
   @ValueSource(strings = {"EXISTS a", "DB.PUT a 2 IFVERSION 1"})
   void failsEachConnectionOnceAfterHistoryChange(String command) {
-    Caller other = gateway.openResp(RedisWriteMode.REJECT);
+    Caller other = gateway.openResp(RedisWriteMode.COMMIT);
     caller.sendCommands("GET a");
     other.sendCommands("GET a");
     client.historyId = 2;
@@ -268,15 +223,16 @@ class PipelineTest {
   @Test
   void acknowledgesNoCommitOfNewHistoryBeforeReportingIt() {
     caller.sendCommands("GET a");
+    String command = "DB.PUT a 2 PERMIT " + client.drawPermit();
     client.paused = true;
-    caller.sendCommands("DB.PUT a 2 ID edit");
+    caller.sendCommands(command);
     client.historyId = 2;
 
     client.resume();
 
     assertThat(caller.receiveText()).startsWith("-INDETERMINATE");
-    assertThat(caller.sendCommands("DB.PUT a 2 ID edit")).startsWith("-HISTORYCHANGED");
-    assertThat(caller.sendCommands("DB.PUT a 2 ID edit")).startsWith(":");
+    assertThat(caller.sendCommands(command)).startsWith("-HISTORYCHANGED");
+    assertThat(caller.sendCommands("DB.PUT a 2 PERMIT " + client.drawPermit())).startsWith(":");
   }
 
   @Test
@@ -314,7 +270,7 @@ class PipelineTest {
   void acknowledgesCommitOfNewHistoryOnlyIfItsTokenHasSurvived(
       long forkPosition, String expectedPrefix) {
     client.paused = true;
-    caller.sendCommands("DB.PUT a 2 ID edit TOKEN 1@1");
+    caller.sendCommands("DB.PUT a 2 TOKEN 1@1");
     client.historyId = 2;
     client.forks = List.of(new LogPosition(1, forkPosition));
 
@@ -327,7 +283,7 @@ class PipelineTest {
   void historyChangeDuringOpeningProbeFailsNoRead() {
     client.nextProbeChangesHistory = true;
 
-    Caller other = gateway.openResp(RedisWriteMode.REJECT);
+    Caller other = gateway.openResp(RedisWriteMode.COMMIT);
 
     assertThat(other.sendCommands("GET a", "DB.TOKEN"))
         .isEqualTo(joinLines("$1", "1", "$3", "2@1"));
@@ -337,13 +293,14 @@ class PipelineTest {
   void tokenAfterCommitCoversTokenThatItCarried() {
     assertThat(caller.sendCommands("DB.PUT a 2 TOKEN 1@7", "DB.TOKEN")).endsWith(joinLines("1@7"));
     assertThat(
-            caller.sendCommands("MULTI", "DB.PUT a 3", "DB.DELETE b TOKEN 1@9", "EXEC", "DB.TOKEN"))
+            caller.sendCommands(
+                "DB.COMMIT " + client.drawPermit() + " PUT a 3 DELETE b TOKEN 1@9", "DB.TOKEN"))
         .endsWith(joinLines("1@9"));
   }
 
   @Test
   void reportsNoLossForTokenOfRefusedCommit() {
-    Caller other = gateway.openResp(RedisWriteMode.REJECT);
+    Caller other = gateway.openResp(RedisWriteMode.COMMIT);
     client.errorForKey =
         key -> key.equals(Key.of("b")) ? new UnavailableException("no primary") : null;
     assertThat(other.sendCommands("DB.PUT b 2 TOKEN 1@7")).startsWith("-UNAVAILABLE");

@@ -42,7 +42,7 @@ class ReplyOrderTest {
   void reportsLostCommitToOtherConnectionsOfPool() {
     Caller httpCaller = gateway.openHttp();
     httpCaller.exchange(HTTP_GET);
-    gateway.openResp(RedisWriteMode.REJECT).sendCommands("DB.PUT a 2", "QUIT");
+    gateway.openResp(RedisWriteMode.COMMIT).sendCommands("DB.PUT a 2", "QUIT");
     client.nearCacheKeys.add(Key.of("a"));
 
     client.forks = List.of(new LogPosition(client.historyId++, 1));

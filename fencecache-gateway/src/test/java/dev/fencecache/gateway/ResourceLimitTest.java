@@ -24,7 +24,7 @@ class ResourceLimitTest {
 
   private final EmbeddedGateway gateway = new EmbeddedGateway(EmbeddedGateway.ANONYMOUS);
   private final ScriptedClient client = gateway.client;
-  private final Caller caller = gateway.openResp(RedisWriteMode.REJECT);
+  private final Caller caller = gateway.openResp(RedisWriteMode.COMMIT);
 
   @Test
   void skipsOversizedCommandsAndNamesLimit() {
@@ -94,7 +94,7 @@ class ResourceLimitTest {
     var allocator = new UnpooledByteBufAllocator(true);
     var reader = new Caller(new EmbeddedChannel());
     reader.channel().config().setAllocator(allocator);
-    RespConnection.initializeChannel(gateway.registry, reader.channel(), RedisWriteMode.REJECT);
+    RespConnection.initializeChannel(gateway.registry, reader.channel(), RedisWriteMode.COMMIT);
     client.putRow("a", LARGEST_VALUE);
     client.paused = true;
     reader.sendCommands("GET a");
@@ -150,7 +150,7 @@ class ResourceLimitTest {
   void sendsSmallReadWhileLargeReadsWaitForSharedWindow() {
     client.putRow("a", LARGEST_VALUE);
     List<Caller> largeReaders =
-        Stream.generate(() -> gateway.openResp(RedisWriteMode.REJECT)).limit(40).toList();
+        Stream.generate(() -> gateway.openResp(RedisWriteMode.COMMIT)).limit(40).toList();
     largeReaders.forEach(reader -> reader.sendCommands("EXISTS a"));
     client.paused = true;
     largeReaders.forEach(reader -> reader.sendCommands("EXISTS a"));
@@ -165,7 +165,7 @@ class ResourceLimitTest {
   @Test
   void dividesReadsInFlightAmongDeepPipelines() {
     List<Caller> readers =
-        Stream.generate(() -> gateway.openResp(RedisWriteMode.REJECT)).limit(1024).toList();
+        Stream.generate(() -> gateway.openResp(RedisWriteMode.COMMIT)).limit(1024).toList();
     readers.forEach(reader -> reader.exchange("EXISTS a\r\n".repeat(20)));
     client.paused = true;
     readers.forEach(reader -> reader.sendCommands("EXISTS" + " a".repeat(100)));
@@ -223,7 +223,7 @@ class ResourceLimitTest {
 
   @Test
   void closesOnlyConnectionThatBuffersMost() {
-    Caller largest = gateway.openResp(RedisWriteMode.REJECT);
+    Caller largest = gateway.openResp(RedisWriteMode.COMMIT);
     String argument = joinLines("$1048576", LARGEST_VALUE);
     largest.exchange("*15\r\n" + argument.repeat(14));
 
@@ -236,7 +236,7 @@ class ResourceLimitTest {
 
   @Test
   void closesStalledButNotIdleRespConnections() {
-    Caller stalled = gateway.openResp(RedisWriteMode.REJECT);
+    Caller stalled = gateway.openResp(RedisWriteMode.COMMIT);
     stalled.exchange("*2\r\n$3\r\nGE");
     Caller slowHeaders = gateway.openHttp();
     slowHeaders.exchange("GET /v1/keys/a HTTP/1.1\r\nHo");
@@ -253,7 +253,7 @@ class ResourceLimitTest {
   @Test
   void closesConnectionThatNeverAuthenticates() {
     var authenticated = new EmbeddedGateway(EmbeddedGateway.AUTHENTICATED);
-    Caller guest = authenticated.openResp(RedisWriteMode.REJECT);
+    Caller guest = authenticated.openResp(RedisWriteMode.COMMIT);
     authenticated.registry.closeStalledConnections(0);
     assertThat(guest.sendCommands("AUTH " + LARGEST_VALUE)).startsWith("-ERR command_bytes");
 
@@ -265,10 +265,10 @@ class ResourceLimitTest {
   @Test
   void replacesOldestUnauthenticatedConnectionAtConnectionLimit() {
     var secured = new EmbeddedGateway(EmbeddedGateway.AUTHENTICATED);
-    Caller authenticated = secured.openResp(RedisWriteMode.REJECT);
+    Caller authenticated = secured.openResp(RedisWriteMode.COMMIT);
     authenticated.sendCommands("AUTH reader");
     Caller oldest = secured.openHttp();
-    Caller newest = secured.openResp(RedisWriteMode.REJECT);
+    Caller newest = secured.openResp(RedisWriteMode.COMMIT);
 
     assertThat(secured.registry.tryAccept(/* atDescriptorLimit= */ false)).isTrue();
 
@@ -280,7 +280,7 @@ class ResourceLimitTest {
   @Test
   void replacesOnlyUnauthenticatedConnectionAtDescriptorLimit() {
     var secured = new EmbeddedGateway(EmbeddedGateway.AUTHENTICATED);
-    Caller authenticated = secured.openResp(RedisWriteMode.REJECT);
+    Caller authenticated = secured.openResp(RedisWriteMode.COMMIT);
     authenticated.sendCommands("AUTH reader");
     Caller unauthenticated = secured.openHttp();
 

@@ -8,11 +8,9 @@ import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
-import dev.fencecache.core.data.RequestId;
 import dev.fencecache.gateway.EmbeddedGateway.Caller;
 import dev.fencecache.gateway.resp.RedisWriteMode;
 import java.time.Duration;
-import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,7 +25,12 @@ class RespCommandTest {
   void readsAndCommitsRows() {
     assertThat(
             caller.sendCommands(
-                "db.put a \0\r\n", "get a", "MGET a b", "EXISTS a b a", "DB.DELETE a", "DB.GET a"))
+                "db.put a \0\r\n permit " + client.drawPermit(),
+                "get a",
+                "MGET a b",
+                "EXISTS a b a",
+                "DB.DELETE a PERMIT " + client.drawPermit(),
+                "DB.GET a"))
         .isEqualTo(
             joinLines(
                 ":1", "$3", "\0\r\n", "*2", "$3", "\0\r\n", "$-1", ":2", ":2", "*4", "$-1", ":0",
@@ -36,7 +39,9 @@ class RespCommandTest {
 
   @Test
   void parsesInputThatArrivesByteByByte() {
-    String input = EmbeddedGateway.encodeCommands("DB.PUT a ", "GET a") + "\r\nPING\n";
+    String input =
+        EmbeddedGateway.encodeCommands("DB.PUT a  PERMIT " + client.drawPermit(), "GET a")
+            + "\r\nPING\n";
     var output = new StringBuilder();
 
     input
@@ -66,16 +71,6 @@ class RespCommandTest {
         .containsExactly(new ReadRequirement(250_000_000, true, 0, new LogPosition(1, 7)));
   }
 
-  @Test
-  void usesUuidOfErrorMessageAsRequestId() {
-    caller.sendCommands(
-        "DB.PUT a 1 ID " + new UUID(3, 4), "DB.PUT a 1 ID edit-7", "DB.PUT a 1 ID edit-7");
-
-    assertThat(client.transactions.get(0).requestId()).isEqualTo(new RequestId(3, 4));
-    assertThat(client.transactions.get(1).requestId())
-        .isEqualTo(client.transactions.get(2).requestId());
-  }
-
   @ParameterizedTest
   @CsvSource({
     "GET, -ERR wrong number of arguments for 'get'",
@@ -84,6 +79,10 @@ class RespCommandTest {
     "DB.PUT a 1 IFVERSION -1, -ERR IFVERSION='-1'",
     "DB.PUT a 1 IFVERSION 9999999999999999999, -ERR IFVERSION=",
     "DB.PUT a 1 IFVERSION 5, -CONFLICT",
+    "DB.PUT a 1 PERMIT 7, -ERR the permit with length=1 is malformed",
+    "DB.PERMIT 0, -ERR count='0' must be an integer between 1 and 1000",
+    "DB.PERMIT 1001, -ERR count='1001'",
+    "DB.COMMIT PUT a 1, -ERR the permit",
     "DB.PUT  1, -ERR key_bytes=0",
     "DB.GET a MAXSTALE 5001, -ERR MAXSTALE='5001' must be an integer between 0 and 5000",
     "DB.GET a TOKEN x, -BADTOKEN",
@@ -132,7 +131,7 @@ class RespCommandTest {
         "EXPIRE a 0"
       })
   void refusesCacheAsideWritesByDefault(String command) {
-    assertThat(caller.sendCommands(command)).startsWith("-ERR").contains("DB.PUT");
+    assertThat(caller.sendCommands(command)).startsWith("-ERR").contains("DB.PERMIT");
     assertThat(client.transactions).isEmpty();
   }
 
@@ -162,37 +161,11 @@ class RespCommandTest {
   }
 
   @Test
-  void commitsMultiBlockAsOneTransaction() {
-    assertThat(
-            caller.sendCommands(
-                "MULTI",
-                "DB.PUT a 1",
-                "DB.DELETE b IFVERSION 0",
-                "EXEC",
-                "MULTI",
-                "GET a",
-                "PING",
-                "EXEC"))
-        .isEqualTo(
-            joinLines(
-                "+OK", "+QUEUED", "+QUEUED", "*2", ":1", ":1", "+OK", "+QUEUED", "+QUEUED", "*2",
-                "$1", "1", "+PONG"));
-    assertThat(client.transactions).hasSize(1);
-  }
+  void runsMultiBlockOfReads() {
+    client.putRow("a", "1");
 
-  @ParameterizedTest
-  @CsvSource({
-    "GET a, -EXECABORT",
-    "SET b 1, -EXECABORT",
-    "DB.PUT b, -EXECABORT",
-    "DB.PUT b 1 IFVERSION 9, -CONFLICT",
-    "DB.PUT a 2, -ERR"
-  })
-  void commitsNothingOfFailedMultiBlock(String command, String expectedPrefix) {
-    caller.sendCommands("MULTI", "DB.PUT a 1", command, "DB.PUT c 1");
-
-    assertThat(caller.sendCommands("EXEC")).startsWith(expectedPrefix).hasLineCount(1);
-    assertThat(client.transactions).isEmpty();
+    assertThat(caller.sendCommands("MULTI", "GET a", "PING", "EXEC"))
+        .isEqualTo(joinLines("+OK", "+QUEUED", "+QUEUED", "*2", "$1", "1", "+PONG"));
   }
 
   @Test
@@ -207,8 +180,8 @@ class RespCommandTest {
         .hasSize(2)
         .allMatch(line -> line.startsWith("-WRONGPASS"));
     assertThat(guest.sendCommands("AUTH reader", "GET a")).isEqualTo(joinLines("+OK", "$-1"));
-    assertThat(guest.sendCommands("DB.PUT a 1", "DEL a").lines())
-        .hasSize(2)
+    assertThat(guest.sendCommands("DB.PUT a 1", "DEL a", "DB.PERMIT").lines())
+        .hasSize(3)
         .allMatch(line -> line.startsWith("-NOPERM"));
     assertThat(guest.sendCommands("HELLO 3 AUTH default writer", "DB.PUT a 1"))
         .endsWith(joinLines("*0", ":1"));
@@ -226,7 +199,7 @@ class RespCommandTest {
         "*99999999999"
       })
   void closesConnectionBeforeCommandThatFollowsAnotherProtocol(String prefix) {
-    assertThat(caller.exchange(prefix + "\r\nDB.PUT a 1\r\n"))
+    assertThat(caller.exchange(prefix + "\r\nDB.PUT a 1 PERMIT " + client.drawPermit() + "\r\n"))
         .startsWith("-ERR Protocol error")
         .hasLineCount(1);
     assertThat(caller.isOpen()).isFalse();
@@ -235,7 +208,7 @@ class RespCommandTest {
 
   @Test
   void refusesQuotedInlineArgument() {
-    assertThat(caller.exchange("DB.PUT a \"1\"\r\n")).startsWith("-ERR");
+    assertThat(caller.exchange("DB.PUT a \"1\"\r\n")).startsWith("-ERR").contains("quoted");
     assertThat(client.transactions).isEmpty();
   }
 }

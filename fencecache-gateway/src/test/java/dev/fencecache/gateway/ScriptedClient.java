@@ -11,11 +11,13 @@ import dev.fencecache.client.engine.read.ReadCallback;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.InvalidTokenException;
+import dev.fencecache.client.exception.SupersededException;
 import dev.fencecache.client.exception.VersionConflictException;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.ViewTemplate;
@@ -56,6 +58,12 @@ final class ScriptedClient implements ClusterClient {
   FenceCacheException probeError;
   Function<Key, FenceCacheException> errorForKey = key -> null;
 
+  final List<Integer> drawCounts = new ArrayList<>();
+  FenceCacheException drawError;
+
+  private final Map<Key, Long> editNumbers = new HashMap<>();
+  private final Map<Permit, Receipt> receipts = new HashMap<>();
+  private long lastPermitNumber;
   private final Map<Key, Answer> rows = new HashMap<>();
   private final SessionPosition sessionPosition = new SessionPosition(this::getLineage);
   private final Map<Key, Long> sessionFloors = new HashMap<>();
@@ -124,7 +132,16 @@ final class ScriptedClient implements ClusterClient {
     commitOptions.add(options);
     submitCall(
         () -> {
+          Permit permit = transaction.findPermit();
+          if (receipts.containsKey(permit)) {
+            callback.onResult(receipts.get(permit));
+            return;
+          }
           for (Write write : transaction.writes()) {
+            if (permit != null && editNumbers.getOrDefault(write.key(), 0L) > permit.number()) {
+              callback.onFailure(new SupersededException("later edit"));
+              return;
+            }
             boolean conflicts =
                 write.expectedVersion() != Write.ANY_VERSION
                     && write.expectedVersion() != findRow(write.key()).version();
@@ -141,7 +158,31 @@ final class ScriptedClient implements ClusterClient {
           long[] versions = new long[transaction.writes().size()];
           Arrays.fill(versions, ++position);
           transaction.writes().forEach(write -> applyWrite(write.key(), write.value(), position));
-          callback.onResult(new Receipt(historyId, position, hasExactReceipts, versions, versions));
+          long editNumber = permit == null ? ++lastPermitNumber : permit.number();
+          transaction.writes().forEach(write -> editNumbers.put(write.key(), editNumber));
+          var receipt = new Receipt(historyId, position, hasExactReceipts, versions, versions);
+          if (permit != null) {
+            receipts.put(permit, receipt);
+          }
+          callback.onResult(receipt);
+        });
+  }
+
+  /** Draws a permit as another client would. */
+  String drawPermit() {
+    return createPermit().format();
+  }
+
+  @Override
+  public void drawPermits(int count, ResultCallback<List<Permit>> callback) {
+    drawCounts.add(count);
+    submitCall(
+        () -> {
+          if (drawError == null) {
+            callback.onResult(Stream.generate(this::createPermit).limit(count).toList());
+          } else {
+            callback.onFailure(drawError);
+          }
         });
   }
 
@@ -205,6 +246,10 @@ final class ScriptedClient implements ClusterClient {
     return answer.historyId() == historyId && answer.validThrough() >= stalenessFloor
         ? ageNanos
         : -1;
+  }
+
+  private Permit createPermit() {
+    return new Permit(historyId, ++lastPermitNumber);
   }
 
   private Answer findRow(Key key) {

@@ -1,15 +1,13 @@
 package dev.fencecache.gateway.command;
 
 import dev.fencecache.client.engine.freshness.ReadRequirement;
-import dev.fencecache.core.data.Limits;
-import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.Permit;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
 /** Parses the arguments that RESP and HTTP share. Throws {@link IllegalArgumentException}. */
 public final class Arguments {
   private static final int MAX_QUOTED_LENGTH = 64;
-  private static final int MAX_REQUEST_ID_BYTES = 256;
   private static final Pattern NUMBER_SYNTAX = Pattern.compile("[0-9]{1,19}");
 
   private static final Pattern UNPRINTABLE = Pattern.compile("[^ -~]");
@@ -17,10 +15,14 @@ public final class Arguments {
   private Arguments() {}
 
   public static long parseNumber(String name, String text, long max) {
+    return parseNumber(name, text, 0, max);
+  }
+
+  private static long parseNumber(String name, String text, long min, long max) {
     long value = NUMBER_SYNTAX.matcher(text).matches() ? Long.parseUnsignedLong(text) : -1;
-    if (value < 0 || value > max) {
+    if (value < min || value > max) {
       throw new IllegalArgumentException(
-          name + "=" + quoteText(text) + " must be an integer between 0 and " + max);
+          name + "=" + quoteText(text) + " must be an integer between " + min + " and " + max);
     }
     return value;
   }
@@ -31,9 +33,8 @@ public final class Arguments {
     return TimeUnit.MILLISECONDS.toNanos(parseNumber(name, millis, maxMillis));
   }
 
-  public static RequestId parseRequestId(byte[] bytes) {
-    Limits.checkRange("request_id_bytes", bytes.length, 1, MAX_REQUEST_ID_BYTES);
-    return RequestId.fromIdempotencyKey(bytes);
+  public static int parsePermitCount(String text) {
+    return (int) parseNumber("count", text, 1, Permit.MAX_DRAW_COUNT);
   }
 
   /** Returns the start of untrusted text in quotes, as printable ASCII, for a message or a log. */

@@ -9,10 +9,10 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.TransactionRequest;
 import java.util.List;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -40,11 +40,8 @@ public interface ClusterClient {
     return false;
   }
 
-  /** Exchanges the lost replies of {@code index} with the gateways that share the session. */
-  default void shareResendIndex(ResendIndex index) {}
-
-  /** {@code listener} receives the hash of each key that another gateway has committed. */
-  default void setPeerWriteListener(LongConsumer listener) {}
+  /** Yields {@code count} permits that the primary draws after this call, in rising order. */
+  void drawPermits(int count, ResultCallback<List<Permit>> callback);
 
   /** Yields the result of a probe that is sent after this call. */
   void probe(ResultCallback<LogPosition> callback);

@@ -26,6 +26,11 @@ public abstract class Command {
   /** Starts the command's reads, once no earlier commit is pending. */
   void start() {}
 
+  /** Returns whether the command waits for all earlier replies, and later commands wait for it. */
+  boolean isBarrier() {
+    return false;
+  }
+
   /**
    * Writes the reply if it is ready. Otherwise the command calls {@link CommandQueue#advance}
    * later. Called only when every earlier reply has been written.

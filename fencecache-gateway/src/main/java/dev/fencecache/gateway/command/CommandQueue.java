@@ -1,25 +1,31 @@
 package dev.fencecache.gateway.command;
 
 import dev.fencecache.client.engine.freshness.ReadRequirement;
-import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.view.ViewExpansion;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
-import java.time.Duration;
+import dev.fencecache.core.data.Permit;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * Runs one connection's commands so that they take effect, and are answered, in the order sent.
- * Reads run concurrently. A commit starts after every earlier reply is written, and nothing starts
- * until it ends. Confined to the event loop.
+ * Reads run concurrently. A commit or a draw of permits starts after every earlier reply is
+ * written, and nothing starts until it ends, with two exceptions. Consecutive draws share one call.
+ * Consecutive commits of distinct keys are in flight together if the database enforces their order.
+ * Confined to the event loop.
  */
 public final class CommandQueue {
   private static final int MAX_COMMAND_COUNT = 256;
   private static final int MAX_BYTES = 2 * Limits.MAX_VALUE_BYTES;
+
+  /** A commit's timeout runs while it waits, so this many serial commits must fit within it. */
+  private static final int MAX_WAITING_COMMIT_COUNT = 16;
 
   /** The connection that receives the replies. */
   public interface Output {
@@ -28,47 +34,35 @@ public final class CommandQueue {
     /** Called after each run of the queue, which can write replies and change its size. */
     void onProgress();
 
-    /** Runs {@code task} on the event loop, after {@code delay} and the current I/O event. */
-    void scheduleTask(Runnable task, Duration delay);
+    /** Reads a monotonic clock. */
+    long readNanos();
   }
 
   private final ClusterClient client;
   private final ConnectionFloor floor;
   private final ReadWindow readWindow;
-  private final CommitGate commitGate;
-  private final ResendDetector resendDetector;
   private final Output output;
   private final ArrayDeque<Command> started = new ArrayDeque<>();
   private final ArrayDeque<Command> waiting = new ArrayDeque<>();
-  private final QueueStall stall;
+  private final Set<Key> startedCommitKeys = new HashSet<>();
+  private int waitingCommitCount;
   private long byteCount;
   private long replyCount;
   private boolean advancing;
   private boolean advanceRequested;
 
-  public CommandQueue(
-      ClusterClient client,
-      ReadWindow.Total readTotal,
-      CommitGate commitGate,
-      ResendDetector resendDetector,
-      Output output) {
-    this.resendDetector = resendDetector;
-    this.commitGate = commitGate;
+  public CommandQueue(ClusterClient client, ReadWindow.Total readTotal, Output output) {
     this.readWindow = new ReadWindow(readTotal, this);
     this.client = client;
     this.floor = new ConnectionFloor(client);
     this.output = output;
-    this.stall = new QueueStall(this, commitGate.getWriteLog(), waiting);
   }
 
   public void add(Command command) {
     byteCount += command.getByteCount();
     waiting.add(command);
-    stall.addCommand(command);
+    waitingCommitCount += command instanceof CommitCommand ? 1 : 0;
     advance();
-    if ((command instanceof CommitCommand && !waiting.isEmpty()) || isFullBehindCommit()) {
-      stall.scheduleCheck();
-    }
   }
 
   /**
@@ -119,7 +113,9 @@ public final class CommandQueue {
 
   /** Returns whether the connection may parse another command. */
   public boolean hasCapacity() {
-    return getCommandCount() < MAX_COMMAND_COUNT && !exceedsByteLimit();
+    return getCommandCount() < MAX_COMMAND_COUNT
+        && waitingCommitCount < MAX_WAITING_COMMIT_COUNT
+        && !exceedsByteLimit();
   }
 
   public int getCommandCount() {
@@ -147,28 +143,20 @@ public final class CommandQueue {
   public void clear() {
     started.forEach(Command::cancel);
     started.clear();
-    waiting.forEach(stall::removeCommand);
-    stall.endBacklog();
+    startedCommitKeys.clear();
+    waitingCommitCount = 0;
     waiting.clear();
     floor.discardWaiters();
     readWindow.discardUnsentReads();
     byteCount = 0;
   }
 
-  void scheduleTask(Runnable task, Duration delay) {
-    output.scheduleTask(task, delay);
+  long readNanos() {
+    return output.readNanos();
   }
 
   ClusterClient getClient() {
     return client;
-  }
-
-  public CommitGate getCommitGate() {
-    return commitGate;
-  }
-
-  ResendDetector getResendDetector() {
-    return resendDetector;
   }
 
   ConnectionFloor getFloor() {
@@ -179,29 +167,8 @@ public final class CommandQueue {
     return readWindow;
   }
 
-  /**
-   * Marks the waiting commits of {@code keys} that have chosen ids. If they committed, a repeat of
-   * the pipeline would return their recorded results and apply only their unresolved predecessor.
-   */
-  void markSuccessors(Set<Key> keys, FenceCacheException error) {
-    for (Command command : waiting) {
-      if (command instanceof CommitCommand commit
-          && commit.predecessorError == null
-          && commit.getTransaction().callerChosenId()
-          && commit.getTransaction().writes().stream()
-              .anyMatch(write -> keys.contains(write.key()))) {
-        commit.predecessorError = error;
-      }
-    }
-  }
-
   boolean isFirst(Command command) {
     return command.equals(started.peekFirst());
-  }
-
-  /** Returns whether later input stays unparsed until a commit has been answered. */
-  boolean isFullBehindCommit() {
-    return !hasCapacity() && (!waiting.isEmpty() || started.peekLast() instanceof CommitCommand);
   }
 
   boolean exceedsByteLimit() {
@@ -220,36 +187,55 @@ public final class CommandQueue {
       }
       replyCount++;
       byteCount -= command.getByteCount();
-      if (command instanceof CommitCommand commit && commit.isUnresolved()) {
-        stall.recordTimeout();
+      if (command instanceof CommitCommand commit) {
+        commit.getTransaction().writes().forEach(write -> startedCommitKeys.remove(write.key()));
       }
     }
   }
 
   private boolean startNextCommand() {
     Command command = waiting.peekFirst();
-    if (command == null || started.peekLast() instanceof CommitCommand) {
+    Command previous = started.peekLast();
+    if (command == null
+        || (previous != null
+            && (previous.isBarrier() || command.isBarrier())
+            && !canPipeline(previous, command))) {
       return false;
     }
-    if (command instanceof CommitCommand) {
-      return started.isEmpty() && startCommits();
+    if (command instanceof PermitCommand) {
+      startDraw();
+      return true;
     }
     started.add(waiting.removeFirst());
-    command.start();
+    if (command instanceof CommitCommand commit) {
+      waitingCommitCount--;
+      commit.getTransaction().writes().forEach(write -> startedCommitKeys.add(write.key()));
+      commit.startAfter((CommitCommand) previous);
+    } else {
+      command.start();
+    }
     return true;
   }
 
-  private boolean startCommits() {
-    var group = new CommitGroup(this);
-    while (waiting.peekFirst() instanceof CommitCommand commit) {
-      stall.refuseIfOvertaken(commit);
-      if (!group.tryAdd(commit)) {
-        break;
-      }
-      stall.removeCommand(commit);
+  /** After a change of history a commit is sent anew, so two of one key could change order. */
+  private boolean canPipeline(Command previous, Command command) {
+    return previous instanceof CommitCommand predecessor
+        && command instanceof CommitCommand commit
+        && client.canPipelineCommits()
+        && commit.canFollow(predecessor)
+        && commit.getTransaction().writes().stream()
+            .noneMatch(write -> startedCommitKeys.contains(write.key()));
+  }
+
+  private void startDraw() {
+    var commands = new ArrayList<PermitCommand>();
+    int permitCount = 0;
+    while (waiting.peekFirst() instanceof PermitCommand command
+        && permitCount + command.getCount() <= Permit.MAX_DRAW_COUNT) {
+      permitCount += command.getCount();
+      commands.add(command);
       started.add(waiting.removeFirst());
     }
-    group.start();
-    return true;
+    PermitCommand.drawPermits(this, commands);
   }
 }

@@ -2,126 +2,123 @@ package dev.fencecache.gateway.command;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.fencecache.client.engine.commit.CommitOptions;
+import dev.fencecache.client.engine.operation.ResultCallback;
+import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.HistoryChangedException;
+import dev.fencecache.client.exception.RequestRejectedException;
 import dev.fencecache.client.request.RequestIds;
-import dev.fencecache.core.data.Key;
+import dev.fencecache.core.cluster.GatewayRosterRow;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Permit;
+import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
-import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Commits one request's writes atomically. A {@link CommitGroup} sends it. */
+/**
+ * Commits one request as a transaction of its own. Only the database decides whether the request is
+ * a repeat or is too late. Its timeout runs from its arrival. Confined to the event loop.
+ */
 public final class CommitCommand extends Command {
-  /** The approximate heap size of a write's objects, beyond its key and value. */
-  private static final int WRITE_OVERHEAD_BYTES = 96;
+  /**
+   * {@code QUEUED} becomes {@code PREPARING}, which becomes {@code SENT} or {@code FAILED}. {@code
+   * SENT} becomes {@code COMMITTED} or {@code FAILED}, or {@code PREPARING} after an attempt that
+   * changed nothing.
+   */
+  private enum State {
+    QUEUED,
+    /** Verifies the token, reads the rows to count, or probes after a change of history. */
+    PREPARING,
+    SENT,
+    COMMITTED,
+    FAILED
+  }
 
+  private final CommandQueue queue;
+  private final CommitRequest request;
   private final TransactionRequest transaction;
-  private final Set<Key> countedKeys;
-  private final @Nullable String token;
-  private final boolean groupable;
+  private final long arrivedAtNanos;
   private final long byteCount;
-  private final long fingerprint;
   private final Consumer<CommitCommand> replyWriter;
-  private @Nullable List<WriteResult> results;
-  private @Nullable FenceCacheException error;
+  private State state = State.QUEUED;
+  private @Nullable RequestId predecessorId;
+  private @Nullable LogPosition tokenFloor;
+  private @Nullable CountingDelete countingDelete;
+  private @Nullable Receipt receipt;
+  private @Nullable ErrorReply error;
 
-  /**
-   * Set if an earlier commit of one of its keys ended without an outcome while it was queued, or if
-   * a later one overtook it while it was delayed.
-   */
-  @Nullable FenceCacheException predecessorError;
-
-  /**
-   * Creates a commit, or throws {@link IllegalArgumentException} if it exceeds a limit.
-   *
-   * @param countedKeys the keys of unconditional writes for which the reply needs to know whether a
-   *     row existed
-   * @param requestId the caller's own id, if it gave one
-   * @param token the caller's latest token, if it gave one
-   */
+  /** Creates a commit, or throws {@link IllegalArgumentException} if it exceeds a limit. */
   public CommitCommand(
-      List<Write> writes,
-      Set<Key> countedKeys,
-      @Nullable RequestId requestId,
-      @Nullable String token,
-      Consumer<CommitCommand> replyWriter) {
-    if (requestId != null && !countedKeys.isEmpty()) {
-      throw new IllegalArgumentException(
-          "a transaction with an ID cannot count deleted rows when it is repeated; use DB.DELETE");
-    }
-
-    this.countedKeys = countedKeys;
-    this.transaction =
-        new TransactionRequest(
-            requestId == null ? RequestIds.generateId() : requestId,
-            writes,
-            /* callerChosenId= */ requestId != null);
-    this.token = token;
-    this.fingerprint = ResendDetector.computeFingerprint(transaction);
-    this.groupable =
-        requestId == null
-            && token == null
-            && countedKeys.isEmpty()
-            && writes.stream().allMatch(write -> write.expectedVersion() == Write.ANY_VERSION);
-    this.byteCount = countRequestBytes(writes, token);
+      CommandQueue queue, CommitRequest request, Consumer<CommitCommand> replyWriter) {
+    this.queue = queue;
+    this.request = request;
     this.replyWriter = replyWriter;
+    Permit permit = request.permit();
+    transaction =
+        permit == null
+            ? new TransactionRequest(RequestIds.generateId(), request.writes())
+            : new TransactionRequest(permit, request.writes());
+    arrivedAtNanos = queue.readNanos();
+    byteCount = request.countBytes();
   }
 
-  /** Returns the approximate heap size of {@code writes} and {@code token}. */
-  public static long countRequestBytes(List<Write> writes, @Nullable String token) {
-    return (token == null ? 0 : token.length())
-        + writes.stream().mapToLong(write -> WRITE_OVERHEAD_BYTES + write.getByteCount()).sum();
-  }
-
-  public @Nullable FenceCacheException getError() {
+  public @Nullable ErrorReply getError() {
     return error;
   }
 
-  /** Returns the result of each write, for a commit that has no error. */
-  public List<WriteResult> getResults() {
-    return requireNonNull(results);
+  /** Returns the receipt of a commit that has no error. */
+  public Receipt getReceipt() {
+    return requireNonNull(receipt);
   }
 
-  Set<Key> getCountedKeys() {
-    return countedKeys;
-  }
-
-  long getFingerprint() {
-    return fingerprint;
+  /** Returns the count of a commit that has no error, if {@link CommitRequest#countsRows}. */
+  public long countDeletedRows() {
+    return requireNonNull(countingDelete).countExistingRows();
   }
 
   TransactionRequest getTransaction() {
     return transaction;
   }
 
-  @Nullable String getToken() {
-    return token;
+  /** Returns whether the database can order this commit after {@code predecessor}, in flight. */
+  boolean canFollow(CommitCommand predecessor) {
+    return predecessor.state == State.SENT
+        && predecessor.transaction.kind() == transaction.kind()
+        && predecessor.isPipelinable()
+        && isPipelinable();
   }
 
-  /** Returns whether the commit may be in flight together with others of its connection. */
-  boolean isGroupable() {
-    return groupable && predecessorError == null;
+  /** Starts the commit, to take effect after {@code predecessor} if that is not null. */
+  void startAfter(@Nullable CommitCommand predecessor) {
+    state = State.PREPARING;
+    predecessorId = predecessor == null ? null : predecessor.transaction.requestId();
+    String token = request.token();
+    if (request.writes().stream().anyMatch(write -> write.key().equals(GatewayRosterRow.KEY))) {
+      // The origin would accept it, because it sees the gateway's own credential.
+      recordFailure(
+          new RequestRejectedException(
+              ErrorCode.PERMISSION_DENIED, "key=" + GatewayRosterRow.KEY + " is reserved"));
+    } else if (token == null) {
+      startTransaction();
+    } else {
+      queue.getClient().verifyToken(token, Callbacks.of(this::applyToken, this::recordFailure));
+    }
   }
 
-  /** Returns whether the commit has failed without an answer from the database. */
-  boolean isUnresolved() {
-    return error != null && CommitGroup.UNRESOLVED_KINDS.contains(ErrorKind.of(error));
-  }
-
-  void setResults(List<WriteResult> newResults) {
-    results = newResults;
-  }
-
-  void setError(FenceCacheException newError) {
-    error = newError;
+  @Override
+  boolean isBarrier() {
+    return true;
   }
 
   @Override
   boolean tryWriteReply() {
-    if (results == null && error == null) {
+    if (state != State.COMMITTED && state != State.FAILED) {
       return false;
     }
     replyWriter.accept(this);
@@ -131,5 +128,128 @@ public final class CommitCommand extends Command {
   @Override
   long getByteCount() {
     return byteCount;
+  }
+
+  /** Without a permit a conflict is not recorded, so a successor could not refer to it. */
+  private boolean isPipelinable() {
+    return request.token() == null
+        && !request.countsRows()
+        && (request.permit() != null
+            || request.writes().stream()
+                .allMatch(write -> write.expectedVersion() == Write.ANY_VERSION));
+  }
+
+  private void applyToken(LogPosition verifiedFloor) {
+    tokenFloor = verifiedFloor;
+    startTransaction();
+  }
+
+  private void startTransaction() {
+    ResultCallback<Receipt> callback = Callbacks.of(this::recordReceipt, this::recordFailure);
+    if (request.countsRows()) {
+      countingDelete = new CountingDelete(queue, request.writes(), this::prepareAttempt, callback);
+      countingDelete.startAttempt();
+    } else {
+      prepareAttempt(transaction, callback);
+    }
+  }
+
+  private void prepareAttempt(TransactionRequest attempt, ResultCallback<Receipt> callback) {
+    state = State.PREPARING;
+    if (queue.getFloor().isOutdated()) {
+      // The writes can depend on versions that no longer exist, so the caller learns that first.
+      queue
+          .getFloor()
+          .sendOpeningProbe(Callbacks.of(_ -> sendAttempt(attempt, callback), callback::onFailure));
+    } else {
+      sendAttempt(attempt, callback);
+    }
+  }
+
+  private void sendAttempt(TransactionRequest attempt, ResultCallback<Receipt> callback) {
+    if (hasLostToken()) {
+      callback.onFailure(
+          new HistoryChangedException(
+              "the database moved to history_id="
+                  + queue.getClient().getLineage().historyId()
+                  + "; versions that the token covers may have been lost"));
+      return;
+    }
+    state = State.SENT;
+    queue
+        .getClient()
+        .commit(
+            attempt,
+            CommitOptions.ofQueuedCommit(predecessorId, queue.readNanos() - arrivedAtNanos),
+            Callbacks.of(
+                callback::onResult,
+                failure -> {
+                  if (failure instanceof HistoryChangedException) {
+                    // This is the shared session's report. Each connection has its own.
+                    prepareAttempt(attempt, callback);
+                  } else {
+                    callback.onFailure(failure);
+                  }
+                }));
+  }
+
+  /** Returns whether a history that the client adopted after the verification lacks the token. */
+  private boolean hasLostToken() {
+    return tokenFloor != null && !queue.getClient().getLineage().containsPosition(tokenFloor);
+  }
+
+  private void recordReceipt(Receipt newReceipt) {
+    if (queue.getFloor().isOutdated() || hasLostToken()) {
+      // A connection or token gets no version of a new history before its HISTORYCHANGED.
+      recordError(describeUnknownOutcome("the database started a new history during the commit"));
+      return;
+    }
+    if (tokenFloor != null) {
+      // The next token must cover this one, and a repeated permit gets an earlier receipt.
+      queue.getFloor().observePosition(tokenFloor.historyId(), tokenFloor.position());
+    }
+    queue.getFloor().observePosition(newReceipt.historyId(), newReceipt.position());
+    receipt = newReceipt;
+    state = State.COMMITTED;
+    queue.advance();
+  }
+
+  private void recordFailure(FenceCacheException failure) {
+    ErrorReply reply = ErrorReply.of(failure);
+    if (failure instanceof CommitOutcomeUnknownException) {
+      // Its own message names a request id, which a gateway's caller cannot use.
+      reply =
+          describeUnknownOutcome(
+              String.valueOf(Objects.requireNonNullElse(failure.getCause(), failure).getMessage()));
+    } else if (reply.kind() == ErrorKind.UNAVAILABLE && request.permit() != null) {
+      // UNAVAILABLE would deny the effect of an earlier copy of the request.
+      reply = describeUnknownOutcome(reply.message());
+    } else if (reply.kind() == ErrorKind.CONFLICT && request.permit() == null) {
+      reply =
+          new ErrorReply(
+              ErrorKind.CONFLICT,
+              reply.message()
+                  + "; if this write was sent twice, the other version may be that of its first copy",
+              null);
+    }
+    recordError(reply);
+  }
+
+  private void recordError(ErrorReply reply) {
+    error = reply;
+    state = State.FAILED;
+    queue.advance();
+  }
+
+  private ErrorReply describeUnknownOutcome(String reason) {
+    return new ErrorReply(
+        ErrorKind.INDETERMINATE,
+        "the write may have taken effect, or still may; %s: %s"
+            .formatted(
+                request.permit() == null
+                    ? "read its rows from the primary"
+                    : "repeat it with the same permit",
+                reason),
+        null);
   }
 }

@@ -3,27 +3,18 @@ package dev.fencecache.gateway.connection;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.gateway.command.ClusterClient;
-import dev.fencecache.gateway.command.CommitGate;
-import dev.fencecache.gateway.command.PauseMonitor;
 import dev.fencecache.gateway.command.ReadWindow;
-import dev.fencecache.gateway.command.ResendIndex;
-import dev.fencecache.gateway.command.WriteLog;
 import dev.fencecache.transport.AccessPolicy;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's open connections, and the limits that they share. Confined to the event loop. */
 public final class ConnectionRegistry {
-  private static final long RECONNECT_WINDOW_SECONDS = 5;
 
   private final ClusterClient client;
   private final AccessPolicy accessPolicy;
@@ -33,14 +24,10 @@ public final class ConnectionRegistry {
   // Oldest first. A connection that has authenticated is removed when tryAccept reaches it.
   private final SequencedSet<GatewayConnection> evictionCandidates = new LinkedHashSet<>();
   private final ReadWindow.Total readTotal = new ReadWindow.Total();
-  private final ResendIndex resendIndex = new ResendIndex();
-  private final WriteLog writeLog = new WriteLog();
   private final YieldQueue yieldQueue = new YieldQueue();
-  private final Map<String, Integer> interruptedBlockCounts = new HashMap<>();
   private final Counter requestCounter;
   private final Counter acceptedCounter;
   private long bufferedBytes;
-  private @Nullable PauseMonitor pauseMonitor;
   private @Nullable Runnable drainListener;
 
   public ConnectionRegistry(
@@ -49,16 +36,10 @@ public final class ConnectionRegistry {
     this.accessPolicy = accessPolicy;
     this.limits = limits;
     this.metrics = metrics;
-    client.setPeerWriteListener(writeLog::recordPeerWrite);
     requestCounter = metrics.getCounter("gateway_requests_total");
     acceptedCounter = metrics.getCounter("gateway_accepted_connections_total");
     metrics.registerGauge("gateway_connections", connections::size);
     metrics.registerGauge("gateway_buffered_bytes", () -> (double) bufferedBytes);
-  }
-
-  /** Applies to the connections that open from now on. */
-  public void setPauseMonitor(PauseMonitor monitor) {
-    pauseMonitor = monitor;
   }
 
   public AccessPolicy getAccessPolicy() {
@@ -71,10 +52,6 @@ public final class ConnectionRegistry {
 
   public Metrics getMetrics() {
     return metrics;
-  }
-
-  public ResendIndex getResendIndex() {
-    return resendIndex;
   }
 
   public int getConnectionCount() {
@@ -110,22 +87,6 @@ public final class ConnectionRegistry {
     return false;
   }
 
-  /** Records that a library which resends partial blocks has lost a connection within a block. */
-  public void recordInterruptedBlock(String library, ScheduledExecutorService eventLoop) {
-    interruptedBlockCounts.merge(library, 1, Integer::sum);
-    var _ =
-        eventLoop.schedule(
-            () ->
-                interruptedBlockCounts.computeIfPresent(
-                    library, (_, count) -> count == 1 ? null : count - 1),
-            RECONNECT_WINDOW_SECONDS,
-            TimeUnit.SECONDS);
-  }
-
-  public Set<String> listRecentlyInterruptedLibraries() {
-    return Set.copyOf(interruptedBlockCounts.keySet());
-  }
-
   public boolean isDraining() {
     return drainListener != null;
   }
@@ -144,10 +105,6 @@ public final class ConnectionRegistry {
     drainListener = listener;
     List.copyOf(connections).forEach(GatewayConnection::closeAfterBlock);
     completeDrainIfEmpty();
-  }
-
-  CommitGate createCommitGate() {
-    return new CommitGate(pauseMonitor, writeLog);
   }
 
   ClusterClient getClient() {

@@ -1,15 +1,12 @@
 package dev.fencecache.gateway.connection;
 
 import dev.fencecache.gateway.command.CommandQueue;
-import dev.fencecache.gateway.command.CommitGate;
-import dev.fencecache.gateway.command.ResendDetector;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
-import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
@@ -17,7 +14,6 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,8 +46,6 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   protected final ConnectionRegistry registry;
   protected final Channel channel;
   protected final CommandQueue queue;
-  protected final ResendDetector resendDetector;
-  private final CommitGate commitGate;
   private State state = State.OPEN;
   private boolean inputEnded;
   private boolean closesAfterBlock;
@@ -68,11 +62,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   protected GatewayConnection(ConnectionRegistry registry, Channel channel) {
     this.registry = registry;
     this.channel = channel;
-    this.commitGate = registry.createCommitGate();
-    this.resendDetector = new ResendDetector(registry.getResendIndex());
-    this.queue =
-        new CommandQueue(
-            registry.getClient(), registry.getReadTotal(), commitGate, resendDetector, this);
+    this.queue = new CommandQueue(registry.getClient(), registry.getReadTotal(), this);
   }
 
   /** Takes ownership of an inbound message. */
@@ -95,18 +85,13 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
 
   protected abstract boolean isAuthenticated();
 
-  /** Returns whether later requests can be in one transaction with those already parsed. */
+  /** Returns whether later requests can be in one MULTI block with those already parsed. */
   protected boolean hasOpenBlock() {
     return false;
   }
 
-  /** Returns the number of parsed requests that wait for later input. */
-  protected int getDelayedRequestCount() {
-    return 0;
-  }
-
-  /** Queues the parsed requests that wait for later input, because none will follow. */
-  protected void queueDelayedRequests() {}
+  /** Called when the input has ended and has no further complete request. */
+  protected void handleInputEnd() {}
 
   @Override
   public final void handlerAdded(ChannelHandlerContext context) {
@@ -122,7 +107,6 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   @Override
   public final void channelRead(ChannelHandlerContext context, Object message) {
     if (state == State.OPEN) {
-      resendDetector.recordInput();
       bufferInput(message);
     } else {
       ReferenceCountUtil.release(message);
@@ -131,7 +115,6 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public final void channelReadComplete(ChannelHandlerContext context) {
-    recordSocketRead();
     if (!channel.isWritable()) {
       yieldEventLoop();
     }
@@ -149,8 +132,6 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   public final void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       inputEnded = true;
-      resendDetector.recordInputEnd(/* orderly= */ true);
-      commitGate.recordInputEnd();
       serveRequests();
     }
   }
@@ -180,8 +161,8 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   }
 
   @Override
-  public final void scheduleTask(Runnable task, Duration delay) {
-    channel.eventLoop().schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+  public final long readNanos() {
+    return channel.eventLoop().ticker().nanoTime();
   }
 
   /** Parses no further request, and closes the connection after the replies to earlier ones. */
@@ -250,12 +231,8 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
     try {
       queue.advance();
       boolean needsInput = consumeInput();
-      if (needsInput) {
-        commitGate.recordInputParsed(
-            queue.getReplyCount(), queue.getCommandCount() + getDelayedRequestCount());
-        if (inputEnded) {
-          queueDelayedRequests();
-        }
+      if (needsInput && inputEnded) {
+        handleInputEnd();
       }
       writeBufferedOutput();
       channel.flush();
@@ -270,7 +247,6 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
       }
       // A channel whose output has ended reports Long.MAX_VALUE pending bytes, so this comes first.
       reportActivity();
-      resendDetector.setIdle(queue.isEmpty() && reportedBytes == 0);
       if (state == State.FINISHING && queue.isEmpty()) {
         endOutput();
       }
@@ -280,13 +256,6 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
       runPending = false;
       serving = false;
     }
-  }
-
-  @SuppressWarnings("deprecation") // Only the handle shows whether a read has filled its buffer.
-  private void recordSocketRead() {
-    RecvByteBufAllocator.Handle handle = channel.unsafe().recvBufAllocHandle();
-    commitGate.recordRead(
-        handle.lastBytesRead(), handle.lastBytesRead() < handle.attemptedBytesRead());
   }
 
   /** Returns whether parsing stopped for lack of input. */
@@ -360,8 +329,6 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
 
   private void endOutput() {
     state = State.LINGERING;
-    commitGate.recordClose();
-    resendDetector.recordInputEnd(/* orderly= */ true);
     releaseInput();
     channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(written -> shutDownOutput());
   }
@@ -391,8 +358,6 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
 
   private void releaseResources() {
     state = State.CLOSED;
-    resendDetector.recordInputEnd(/* orderly= */ false);
-    commitGate.recordClose();
     queue.clear();
     releaseInput();
     writeBufferedOutput();

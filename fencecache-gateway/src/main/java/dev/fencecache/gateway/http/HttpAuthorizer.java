@@ -47,11 +47,16 @@ final class HttpAuthorizer {
       throw forbid(
           "Host=" + Arguments.quoteText(host) + " is not loopback, so a credential is required");
     }
-    boolean commits =
-        request.method().equals(HttpMethod.PUT) || request.method().equals(HttpMethod.DELETE);
-    if (commits && !permissions.contains(Permission.COMMIT)) {
-      throw forbid("method=" + request.method() + " needs the commit credential");
+    if (!permissions.contains(Permission.COMMIT) && needsCommitPermission(request)) {
+      throw forbid("a write or a draw of permits needs the commit credential");
     }
+  }
+
+  private static boolean needsCommitPermission(HttpRequest request) {
+    return request.method().equals(HttpMethod.PUT)
+        || request.method().equals(HttpMethod.DELETE)
+        || HttpRouter.hasPath(request, CommitRoutes.COMMIT_PATH)
+        || HttpRouter.hasPath(request, CommitRoutes.PERMITS_PATH);
   }
 
   private static String findCredential(HttpHeaders headers) {

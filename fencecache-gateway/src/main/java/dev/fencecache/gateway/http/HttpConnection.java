@@ -48,6 +48,9 @@ import org.jspecify.annotations.Nullable;
 public final class HttpConnection extends GatewayConnection {
   private static final int MAX_BATCH_BODY_BYTES = 2 << 20;
 
+  /** Holds the largest transaction in Base64. */
+  private static final int MAX_COMMIT_BODY_BYTES = Limits.MAX_TRANSACTION_BYTES / 2 * 3;
+
   /** The approximate heap size of a decoded object, beyond its content. */
   private static final int OBJECT_OVERHEAD_BYTES = 128;
 
@@ -59,13 +62,14 @@ public final class HttpConnection extends GatewayConnection {
   private @Nullable HttpRequest currentRequest;
   private ByteArrayOutputStream currentBody = new ByteArrayOutputStream(0);
 
-  private HttpConnection(ConnectionRegistry registry, Channel channel) {
+  private HttpConnection(ConnectionRegistry registry, Channel channel, boolean acceptsPlainWrites) {
     super(registry, channel);
-    router = new HttpRouter(queue, registry.getLimits().getMaxReplyBytes());
+    router = new HttpRouter(queue, registry.getLimits().getMaxReplyBytes(), acceptsPlainWrites);
   }
 
-  public static void initializeChannel(ConnectionRegistry registry, Channel channel) {
-    var connection = new HttpConnection(registry, channel);
+  public static void initializeChannel(
+      ConnectionRegistry registry, Channel channel, boolean acceptsPlainWrites) {
+    var connection = new HttpConnection(registry, channel, acceptsPlainWrites);
     channel
         .pipeline()
         .addLast(
@@ -112,7 +116,7 @@ public final class HttpConnection extends GatewayConnection {
 
   /** The decoder reports truncated headers only at the end of input. */
   @Override
-  protected void queueDelayedRequests() {
+  protected void handleInputEnd() {
     channel.pipeline().context(this).fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
     parseRequests();
   }
@@ -252,7 +256,12 @@ public final class HttpConnection extends GatewayConnection {
 
   private static void checkBodySize(HttpRequest request, long byteCount) {
     boolean isValue = request.method().equals(HttpMethod.PUT);
-    int limit = isValue ? Limits.MAX_VALUE_BYTES : MAX_BATCH_BODY_BYTES;
+    int limit = MAX_BATCH_BODY_BYTES;
+    if (isValue) {
+      limit = Limits.MAX_VALUE_BYTES;
+    } else if (byteCount > limit && HttpRouter.hasPath(request, CommitRoutes.COMMIT_PATH)) {
+      limit = MAX_COMMIT_BODY_BYTES;
+    }
     if (byteCount > limit) {
       throw reject(
           HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,

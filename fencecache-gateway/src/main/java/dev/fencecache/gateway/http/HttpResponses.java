@@ -1,8 +1,9 @@
 package dev.fencecache.gateway.http;
 
 import dev.fencecache.client.exception.FenceCacheException;
-import dev.fencecache.client.exception.OverloadedException;
+import dev.fencecache.gateway.command.CommandQueue;
 import dev.fencecache.gateway.command.ErrorKind;
+import dev.fencecache.gateway.command.ErrorReply;
 import dev.fencecache.gateway.command.KeyRead;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -16,7 +17,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the responses of the HTTP API. */
 final class HttpResponses {
+  static final String TOKEN_HEADER = "Fencecache-Token";
+  static final String VERSION_HEADER = "Fencecache-Version";
+
   private HttpResponses() {}
+
+  /** Adds the token for everything that the connection of {@code queue} has written and read. */
+  static FullHttpResponse addToken(FullHttpResponse response, CommandQueue queue) {
+    response.headers().set(TOKEN_HEADER, queue.exportToken());
+    return response;
+  }
 
   /** Creates a response that caches must revalidate and that browsers neither render nor embed. */
   static FullHttpResponse create(
@@ -43,20 +53,22 @@ final class HttpResponses {
   }
 
   static FullHttpResponse createError(FenceCacheException error) {
-    ErrorKind kind = ErrorKind.of(error);
+    return createError(ErrorReply.of(error));
+  }
+
+  static FullHttpResponse createError(ErrorReply error) {
+    ErrorKind kind = error.kind();
     HttpResponseStatus status =
         switch (kind) {
           case OVERLOADED, UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;
           case INDETERMINATE -> HttpResponseStatus.GATEWAY_TIMEOUT;
-          case SUPERSEDED, EXPIRED -> HttpResponseStatus.CONFLICT;
+          case SUPERSEDED, EXPIRED, HISTORYCHANGED -> HttpResponseStatus.CONFLICT;
           case CONFLICT -> HttpResponseStatus.PRECONDITION_FAILED;
-          case HISTORYCHANGED -> HttpResponseStatus.CONFLICT;
           case BADTOKEN, REJECTED -> HttpResponseStatus.BAD_REQUEST;
         };
-    FullHttpResponse response = createError(status, kind.name(), ErrorKind.formatMessage(error));
+    FullHttpResponse response = createError(status, kind.name(), error.message());
     if (status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
-      long retryAfterMillis =
-          error instanceof OverloadedException overload ? overload.getRetryAfter().toMillis() : 0;
+      long retryAfterMillis = error.retryAfter() == null ? 0 : error.retryAfter().toMillis();
       response.headers().set("Retry-After", Math.max(1, Math.ceilDiv(retryAfterMillis, 1000)));
     }
     return response;
@@ -80,7 +92,7 @@ final class HttpResponses {
               ? create(
                   status, HttpHeaderValues.APPLICATION_OCTET_STREAM, Unpooled.wrappedBuffer(value))
               : createEmpty(status);
-      response.headers().set("ETag", entityTag);
+      response.headers().set("ETag", entityTag).set(VERSION_HEADER, read.getAnswer().version());
     }
     response.headers().set("Fencecache-Age-Ms", read.getAgeMillis());
     return response;

@@ -4,11 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.core.data.Key;
-import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.Arguments;
 import dev.fencecache.gateway.command.Command;
 import dev.fencecache.gateway.command.CommandQueue;
-import dev.fencecache.gateway.command.CommitCommand;
 import dev.fencecache.gateway.command.ErrorKind;
 import dev.fencecache.gateway.command.ReadCommand;
 import dev.fencecache.gateway.command.ReadParameters;
@@ -21,7 +19,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -30,14 +27,22 @@ final class HttpRouter {
   private static final String KEY_PATH_PREFIX = "/v1/keys/";
   private static final String BATCH_PATH = "/v1/batch-get";
   private static final String SYNC_PATH = "/v1/sync";
-  private static final String TOKEN_HEADER = "Fencecache-Token";
+  private static final List<String> POST_PATHS =
+      List.of(BATCH_PATH, SYNC_PATH, CommitRoutes.PERMITS_PATH, CommitRoutes.COMMIT_PATH);
 
   private final CommandQueue queue;
   private final long maxReplyBytes;
+  private final CommitRoutes commitRoutes;
 
-  HttpRouter(CommandQueue queue, long maxReplyBytes) {
+  HttpRouter(CommandQueue queue, long maxReplyBytes, boolean acceptsPlainWrites) {
     this.queue = queue;
     this.maxReplyBytes = maxReplyBytes;
+    this.commitRoutes = new CommitRoutes(queue, acceptsPlainWrites);
+  }
+
+  /** Compares the path as {@link #routeRequest} does. */
+  static boolean hasPath(HttpRequest request, String path) {
+    return new QueryStringDecoder(request.uri(), ISO_8859_1).rawPath().equals(path);
   }
 
   /**
@@ -51,29 +56,39 @@ final class HttpRouter {
       if (uri.rawPath().startsWith(KEY_PATH_PREFIX)) {
         return routeRowRequest(request, uri, body, responder);
       }
-      if (!uri.rawPath().equals(BATCH_PATH) && !uri.rawPath().equals(SYNC_PATH)) {
+      if (!POST_PATHS.contains(uri.rawPath())) {
         throw new HttpError(
             HttpResponseStatus.NOT_FOUND,
             "NOROUTE",
-            "the path must be " + KEY_PATH_PREFIX + "{key}, " + BATCH_PATH + " or " + SYNC_PATH);
+            "the path must be "
+                + KEY_PATH_PREFIX
+                + "{key} or one of "
+                + String.join(", ", POST_PATHS));
       }
       if (!request.method().equals(HttpMethod.POST)) {
         throw rejectMethod("POST");
       }
-      if (uri.rawPath().equals(SYNC_PATH)) {
-        return new ReadCommand(
-            queue,
-            List.of(),
-            ReadParameters.SYNC,
-            maxReplyBytes,
-            read -> responder.accept(createSyncResponse(read)));
-      }
-      return new ReadCommand(
-          queue,
-          JsonBodies.parseKeys(body),
-          parseReadParameters(request, uri),
-          maxReplyBytes,
-          read -> responder.accept(createBatchResponse(read)));
+      return switch (uri.rawPath()) {
+        case CommitRoutes.PERMITS_PATH -> commitRoutes.routeDraw(uri, responder);
+        case CommitRoutes.COMMIT_PATH -> {
+          checkNoQuery(request, uri);
+          yield commitRoutes.routeTransaction(body, request.headers(), responder);
+        }
+        case SYNC_PATH ->
+            new ReadCommand(
+                queue,
+                List.of(),
+                ReadParameters.SYNC,
+                maxReplyBytes,
+                read -> responder.accept(createSyncResponse(read)));
+        default ->
+            new ReadCommand(
+                queue,
+                JsonBodies.parseKeys(body),
+                parseReadParameters(request, uri),
+                maxReplyBytes,
+                read -> responder.accept(createBatchResponse(read)));
+      };
     } catch (IllegalArgumentException e) {
       throw new HttpError(
           HttpResponseStatus.BAD_REQUEST,
@@ -99,18 +114,9 @@ final class HttpRouter {
             read -> responder.accept(createRowResponse(read, conditions)));
       }
       case "PUT", "DELETE" -> {
-        // An unescaped '?' or '#' in a key would otherwise write another row.
-        if (uri.rawPath().length() != request.uri().length()) {
-          throw new IllegalArgumentException("a write takes no query; percent-encode the key");
-        }
+        checkNoQuery(request, uri);
         byte[] value = request.method().equals(HttpMethod.PUT) ? body : null;
-        String requestId = request.headers().get("Idempotency-Key");
-        yield new CommitCommand(
-            List.of(new Write(key, value, Preconditions.parseExpectedVersion(request.headers()))),
-            Set.of(),
-            requestId == null ? null : Arguments.parseRequestId(requestId.getBytes(ISO_8859_1)),
-            request.headers().get(TOKEN_HEADER),
-            commit -> responder.accept(createCommitResponse(commit)));
+        yield commitRoutes.routeWrite(key, value, request.headers(), responder);
       }
       default -> throw rejectMethod("GET, HEAD, PUT, DELETE");
     };
@@ -133,7 +139,8 @@ final class HttpRouter {
                 + " must be max_staleness_ms=N, primary=true or primary=false");
       }
     }
-    return new ReadParameters(maxStalenessNanos, primaryOnly, request.headers().get(TOKEN_HEADER));
+    return new ReadParameters(
+        maxStalenessNanos, primaryOnly, request.headers().get(HttpResponses.TOKEN_HEADER));
   }
 
   private FullHttpResponse createRowResponse(ReadCommand read, HttpHeaders requestHeaders) {
@@ -165,21 +172,15 @@ final class HttpRouter {
             JsonBodies.formatResults(read)));
   }
 
-  private FullHttpResponse createCommitResponse(CommitCommand commit) {
-    FenceCacheException error = commit.getError();
-    if (error != null) {
-      return HttpResponses.createError(error);
-    }
-    FullHttpResponse response = HttpResponses.createEmpty(HttpResponseStatus.NO_CONTENT);
-    response
-        .headers()
-        .set("ETag", Preconditions.formatEntityTag(commit.getResults().getFirst().version()));
-    return addToken(response);
+  private FullHttpResponse addToken(FullHttpResponse response) {
+    return HttpResponses.addToken(response, queue);
   }
 
-  private FullHttpResponse addToken(FullHttpResponse response) {
-    response.headers().set(TOKEN_HEADER, queue.exportToken());
-    return response;
+  /** An unescaped '?' or '#' in a key would otherwise write another row. */
+  private static void checkNoQuery(HttpRequest request, QueryStringDecoder uri) {
+    if (uri.rawPath().length() != request.uri().length()) {
+      throw new IllegalArgumentException("a write takes no query; percent-encode the key");
+    }
   }
 
   private static HttpError rejectMethod(String allowedMethods) {

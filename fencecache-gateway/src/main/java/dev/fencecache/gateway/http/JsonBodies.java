@@ -25,12 +25,17 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The JSON bodies of batch reads and errors. */
+/** The JSON bodies of batch reads, receipts and errors. */
 final class JsonBodies {
   private static final JsonFactory FACTORY =
       JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
   private static final String BATCH_SYNTAX =
       "the body must be JSON of the form {\"keys\": [\"key\", ...]}, in UTF-8";
+
+  /** Parses the array element that starts at the current token. */
+  interface ElementParser<T> {
+    T parseElement(JsonParser json) throws IOException;
+  }
 
   private interface FieldWriter {
     void writeFields(JsonGenerator json) throws IOException;
@@ -40,26 +45,59 @@ final class JsonBodies {
 
   /** Parses a batch read, or throws {@link IllegalArgumentException}. */
   static List<Key> parseKeys(byte[] body) {
+    return parseList(
+        body,
+        "keys",
+        "read_key_count",
+        Limits.MAX_READ_KEY_COUNT,
+        BATCH_SYNTAX,
+        json -> {
+          checkSyntax(json.hasToken(JsonToken.VALUE_STRING), BATCH_SYNTAX);
+          return parseKey(json);
+        });
+  }
+
+  /**
+   * Parses an object whose only field is the array {@code fieldName}, or throws {@link
+   * IllegalArgumentException} with the message {@code syntax}.
+   */
+  static <T> List<T> parseList(
+      byte[] body,
+      String fieldName,
+      String countName,
+      int maxCount,
+      String syntax,
+      ElementParser<T> parser) {
     try (JsonParser json = FACTORY.createParser(body)) {
-      // The parser would replace invalid bytes, and the key would then name another row.
+      // The parser would replace invalid bytes, and a key would then name another row.
       UTF_8.newDecoder().decode(ByteBuffer.wrap(body));
       checkSyntax(
           json.nextToken() == JsonToken.START_OBJECT
-              && "keys".equals(json.nextFieldName())
-              && json.nextToken() == JsonToken.START_ARRAY);
-      var keys = new ArrayList<Key>();
-      while (json.nextToken() == JsonToken.VALUE_STRING) {
-        keys.add(Key.wrap(Utf8.encodeText("key", json.getText())));
-        Limits.checkRange("read_key_count", keys.size(), 0, Limits.MAX_READ_KEY_COUNT);
+              && fieldName.equals(json.nextFieldName())
+              && json.nextToken() == JsonToken.START_ARRAY,
+          syntax);
+      var elements = new ArrayList<T>();
+      while (json.nextToken() != JsonToken.END_ARRAY) {
+        elements.add(parser.parseElement(json));
+        Limits.checkRange(countName, elements.size(), 0, maxCount);
       }
-      checkSyntax(
-          json.currentToken() == JsonToken.END_ARRAY
-              && json.nextToken() == JsonToken.END_OBJECT
-              && json.nextToken() == null);
-      return keys;
+      checkSyntax(json.nextToken() == JsonToken.END_OBJECT && json.nextToken() == null, syntax);
+      return elements;
     } catch (IOException e) {
-      throw new IllegalArgumentException(BATCH_SYNTAX, e);
+      throw new IllegalArgumentException(syntax, e);
     }
+  }
+
+  static Key parseKey(JsonParser json) throws IOException {
+    return Key.wrap(Utf8.encodeText("key", json.getText()));
+  }
+
+  static ByteBuf formatVersions(long[] versions) {
+    return formatObject(
+        json -> {
+          json.writeFieldName("versions");
+          json.writeArray(versions, 0, versions.length);
+        });
   }
 
   static ByteBuf formatError(String code, @Nullable String message) {
@@ -117,9 +155,9 @@ final class JsonBodies {
     return body.writeByte('\n');
   }
 
-  private static void checkSyntax(boolean valid) {
+  static void checkSyntax(boolean valid, String syntax) {
     if (!valid) {
-      throw new IllegalArgumentException(BATCH_SYNTAX);
+      throw new IllegalArgumentException(syntax);
     }
   }
 }

@@ -82,7 +82,7 @@ final class Preconditions {
             .anyMatch(tag -> (acceptWeak || tag.group(1) == null) && tag.group(2).equals(expected));
   }
 
-  private static @Nullable String findHeader(HttpHeaders headers, CharSequence name) {
+  static @Nullable String findHeader(HttpHeaders headers, CharSequence name) {
     return headers.contains(name) ? String.join(",", headers.getAll(name)) : null;
   }
 }

@@ -3,7 +3,6 @@ package dev.fencecache.gateway.resp;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.gateway.command.Arguments;
-import dev.fencecache.gateway.command.ResendPolicy;
 import dev.fencecache.transport.AccessPolicy;
 import java.util.List;
 import java.util.Objects;
@@ -33,14 +32,6 @@ final class ConnectionCommands {
 
   boolean hasPermission(Permission permission) {
     return permissions.contains(permission);
-  }
-
-  ResendPolicy getResendPolicy() {
-    return ResendPolicy.ofLibrary(libraryName);
-  }
-
-  boolean hasLibrary(String library) {
-    return libraryName.startsWith(library);
   }
 
   String describeClient() {

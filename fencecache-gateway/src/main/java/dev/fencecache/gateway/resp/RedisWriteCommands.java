@@ -4,9 +4,8 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
-import dev.fencecache.gateway.command.WriteResult;
+import dev.fencecache.gateway.command.CommitRequest;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -61,7 +60,18 @@ final class RedisWriteCommands {
     };
   }
 
-  private RespOperation rejectWrite(RespRequest request) {
+  /** Returns {@code commit}, or a refusal if it needs a permit in this mode. */
+  RespOperation checkPermit(RespRequest request, RespOperation.Commit commit) {
+    if (mode == RedisWriteMode.COMMIT || commit.request().isSafeToResend()) {
+      return commit;
+    }
+    recordRejection(request);
+    return new RespOperation.Refusal(
+        "ERR %s needs a permit, so that a resend cannot revert a later edit: %s"
+            .formatted(request.quoteName(), CommitCommands.formatPermitUsage(request)));
+  }
+
+  private void recordRejection(RespRequest request) {
     Counter rejections =
         metrics.getCounter("rejected_commands_total", "command", request.getName());
     rejections.increment();
@@ -73,12 +83,17 @@ final class RedisWriteCommands {
           rejections.getCount(),
           connection.describeClient());
     }
+  }
+
+  private RespOperation rejectWrite(RespRequest request) {
+    recordRejection(request);
     return new RespOperation.Refusal(
-        "ERR %s is refused%s (redis_write_mode=%s): writes here change the database, and the cache fills itself. Commit with DB.PUT or DB.DELETE"
+        "ERR %s is refused%s (redis_write_mode=%s): writes here change the database, and the cache fills itself. To commit, %s"
             .formatted(
                 request.quoteName(),
                 mode == RedisWriteMode.REJECT ? "" : " in this form",
-                mode.name().toLowerCase(Locale.ROOT)));
+                mode.name().toLowerCase(Locale.ROOT),
+                CommitCommands.formatPermitUsage(request)));
   }
 
   private RespOperation ignoreWrite(RespRequest request) {
@@ -87,7 +102,7 @@ final class RedisWriteCommands {
     return switch (request.getName()) {
       case "SET" -> hasOnlyExpiryOptions(request) ? RespOperation.OK : rejectWrite(request);
       case "SETEX", "PSETEX", "MSET" -> RespOperation.OK;
-      case "GETEX" -> DataCommands.createGet(key);
+      case "GETEX" -> ReadCommands.createGet(key);
       case "DEL", "UNLINK", "PERSIST" -> RespOperation.Reply.ofInteger(0);
       case "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT" -> RespOperation.Reply.ofInteger(1);
       // Acknowledging these would give a lock, or a value for single use, to every caller.
@@ -125,17 +140,18 @@ final class RedisWriteCommands {
       writes.put(key, new Write(key, request.takeBytes(), Write.ANY_VERSION));
     } while (request.hasArgument());
     return new RespOperation.Commit(
-        List.copyOf(writes.values()), Set.of(), null, null, (writer, results) -> writer.writeOk());
+        new CommitRequest(List.copyOf(writes.values()), null, null),
+        (writer, _) -> writer.writeOk());
   }
 
   private static RespOperation commitDeletes(RespRequest request) {
-    var keys = new LinkedHashSet<>(request.takeKeys());
+    List<Write> deletes =
+        request.takeKeys().stream()
+            .distinct()
+            .map(key -> new Write(key, null, Write.ANY_VERSION))
+            .toList();
     return new RespOperation.Commit(
-        keys.stream().map(key -> new Write(key, null, Write.ANY_VERSION)).toList(),
-        keys,
-        null,
-        null,
-        (writer, results) ->
-            writer.writeInteger(results.stream().filter(WriteResult::counted).count()));
+        new CommitRequest(deletes, null, null, /* countsRows= */ true),
+        (writer, commit) -> writer.writeInteger(commit.countDeletedRows()));
   }
 }

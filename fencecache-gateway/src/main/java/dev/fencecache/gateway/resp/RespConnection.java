@@ -22,7 +22,6 @@ public final class RespConnection extends GatewayConnection {
 
   private final List<Key> getKeys = new ArrayList<>();
   private final RespWriter writer;
-  private final LeadingCommits leadingCommits;
   private final RespDispatcher dispatcher;
   private RespParser parser = new RespParser();
   private ByteBuf input = Unpooled.EMPTY_BUFFER;
@@ -30,11 +29,7 @@ public final class RespConnection extends GatewayConnection {
   private RespConnection(ConnectionRegistry registry, Channel channel, RedisWriteMode mode) {
     super(registry, channel);
     writer = new RespWriter(channel.alloc(), this::writeMessage);
-    leadingCommits =
-        new LeadingCommits(queue, channel.eventLoop(), registry.listRecentlyInterruptedLibraries());
-    dispatcher =
-        new RespDispatcher(
-            registry, mode, queue, leadingCommits, resendDetector, writer, this::closeAfterReplies);
+    dispatcher = new RespDispatcher(registry, mode, queue, writer, this::closeAfterReplies);
   }
 
   public static void initializeChannel(
@@ -59,7 +54,6 @@ public final class RespConnection extends GatewayConnection {
     }
     if (!input.isReadable()) {
       releaseBuffer();
-      dispatcher.recordInputParsed();
     }
     return requestCount;
   }
@@ -82,9 +76,6 @@ public final class RespConnection extends GatewayConnection {
               isAuthenticated() ? RespParser.MAX_COMMAND_BYTES : RespParser.MAX_INLINE_BYTES);
       if (arguments == null) {
         return false;
-      }
-      if (parser.hasParsedInlineCommand()) {
-        resendDetector.recordInlineCommand();
       }
       dispatcher.dispatchRequest(new RespRequest(arguments));
     } catch (IllegalArgumentException e) {
@@ -115,21 +106,7 @@ public final class RespConnection extends GatewayConnection {
   protected void releaseInput() {
     releaseBuffer();
     parser = new RespParser();
-    if (!channel.eventLoop().isShuttingDown()) {
-      dispatcher.reportOpenBlock(channel.eventLoop());
-    }
     dispatcher.abortBlock();
-    leadingCommits.discardCommits();
-  }
-
-  @Override
-  protected void queueDelayedRequests() {
-    leadingCommits.handleInputEnd();
-  }
-
-  @Override
-  protected int getDelayedRequestCount() {
-    return leadingCommits.getCommitCount();
   }
 
   @Override

@@ -7,23 +7,17 @@ import dev.fencecache.gateway.command.Command;
 import dev.fencecache.gateway.command.CommandQueue;
 import dev.fencecache.gateway.command.CommitCommand;
 import dev.fencecache.gateway.command.CompositeCommand;
+import dev.fencecache.gateway.command.ErrorReply;
+import dev.fencecache.gateway.command.PermitCommand;
 import dev.fencecache.gateway.command.ReadCommand;
-import dev.fencecache.gateway.command.ResendDetector;
 import dev.fencecache.gateway.connection.ConnectionRegistry;
 import java.util.List;
-import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 
 /** Authorizes one connection's RESP commands and adds them to its queue. */
 final class RespDispatcher {
-  private static final String INTERRUPTED_BLOCK_ERROR =
-      "INDETERMINATE the MULTI block began on an earlier connection, which committed all of it or none; repeat the whole block with the same ID";
-  private static final String POSSIBLE_REMAINDER_ERROR =
-      "INDETERMINATE this write may belong to a MULTI block that began on an earlier connection; repeat the whole block, or else the write, with the same ID";
 
   private final ConnectionRegistry registry;
-  private final LeadingCommits leadingCommits;
-  private final ResendDetector resendDetector;
   private final CommandQueue queue;
   private final RespWriter writer;
   private final Runnable quitHandler;
@@ -31,21 +25,14 @@ final class RespDispatcher {
   private final RedisWriteCommands redisWrites;
   private @Nullable MultiBlock multiBlock;
 
-  // Lettuce can resend a write of a block after that block's EXEC.
-  private boolean followsRefusedBlock;
-
   RespDispatcher(
       ConnectionRegistry registry,
       RedisWriteMode mode,
       CommandQueue queue,
-      LeadingCommits leadingCommits,
-      ResendDetector resendDetector,
       RespWriter writer,
       Runnable quitHandler) {
     this.registry = registry;
     this.queue = queue;
-    this.leadingCommits = leadingCommits;
-    this.resendDetector = resendDetector;
     this.writer = writer;
     this.quitHandler = quitHandler;
     connection =
@@ -59,25 +46,11 @@ final class RespDispatcher {
 
   /** Returns the size of the commands that wait for {@code EXEC}. */
   long getByteCount() {
-    return multiBlock == null ? leadingCommits.getByteCount() : multiBlock.getByteCount();
-  }
-
-  /** Reports an open block whose remainder the library may send on its next connection. */
-  void reportOpenBlock(ScheduledExecutorService eventLoop) {
-    for (String library : List.of(LeadingCommits.LETTUCE, LeadingCommits.IOREDIS)) {
-      if (multiBlock != null && connection.hasLibrary(library)) {
-        registry.recordInterruptedBlock(library, eventLoop);
-      }
-    }
-  }
-
-  /** Records that all received requests have been dispatched. */
-  void recordInputParsed() {
-    followsRefusedBlock = false;
+    return multiBlock == null ? 0 : multiBlock.getByteCount();
   }
 
   boolean hasOpenBlock() {
-    return multiBlock != null || !leadingCommits.isEmpty();
+    return multiBlock != null;
   }
 
   /** Queues the request's reply, or throws {@link IllegalArgumentException} and queues nothing. */
@@ -85,7 +58,6 @@ final class RespDispatcher {
     MultiBlock block = multiBlock;
     if (request.getName().equals("QUIT")) {
       enqueueOperation(RespOperation.OK);
-      resendDetector.recordQuit();
       quitHandler.run();
     } else if (block == null) {
       enqueueOperation(translateRequest(request));
@@ -105,7 +77,7 @@ final class RespDispatcher {
   void dispatchGets(List<Key> keys) {
     int hitCount = queue.tryReadNow(keys, answer -> writer.writeBulkString(answer.value()));
     for (int index = hitCount; index < keys.size(); index++) {
-      enqueueOperation(DataCommands.createGet(keys.get(index)));
+      enqueueOperation(ReadCommands.createGet(keys.get(index)));
     }
   }
 
@@ -158,76 +130,43 @@ final class RespDispatcher {
   }
 
   private RespOperation translateAuthenticated(RespRequest request) {
-    RespOperation operation = DataCommands.translateRequest(request);
+    RespOperation operation = ReadCommands.translateRequest(request);
     if (operation == null) {
-      operation = redisWrites.translateRequest(request);
-    }
-    if (operation instanceof RespOperation.Commit && !connection.hasPermission(Permission.COMMIT)) {
-      return new RespOperation.Refusal(
-          "NOPERM " + request.quoteName() + " needs the commit credential");
+      operation = translateWrite(request);
     }
     if (operation != null) {
       return operation;
     }
     return switch (request.getName()) {
-      case "CLIENT" -> {
-        RespOperation reply = connection.handleClient(request);
-        resendDetector.setPolicy(connection.getResendPolicy());
-        yield reply;
-      }
+      case "CLIENT" -> connection.handleClient(request);
       case "MULTI" -> {
-        leadingCommits.releaseCommits();
-        followsRefusedBlock = false;
         multiBlock = new MultiBlock();
         yield RespOperation.OK;
       }
       case "EXEC", "DISCARD" ->
-          canContinueEarlierBlock()
-              ? refuseEarlierBlock()
-              : new RespOperation.Refusal("ERR " + request.getName() + " without MULTI");
+          new RespOperation.Refusal("ERR " + request.getName() + " without MULTI");
       default -> ServerCommands.translateRequest(request, registry);
     };
   }
 
-  private boolean canContinueEarlierBlock() {
-    return !leadingCommits.isResolved()
-        && (connection.hasLibrary(LeadingCommits.LETTUCE) || followsIoredisBlock());
-  }
-
-  private boolean followsIoredisBlock() {
-    return connection.hasLibrary(LeadingCommits.IOREDIS)
-        && leadingCommits.followsInterruption(LeadingCommits.IOREDIS);
-  }
-
-  /** Refuses the leading commits, and returns the reply to the command that ends their block. */
-  private RespOperation refuseEarlierBlock() {
-    for (int count = leadingCommits.discardCommits(); count > 0; count--) {
-      refuseRequest(INTERRUPTED_BLOCK_ERROR);
+  private @Nullable RespOperation translateWrite(RespRequest request) {
+    RespOperation operation = CommitCommands.translateRequest(request);
+    if (operation == null) {
+      operation = redisWrites.translateRequest(request);
     }
-    followsRefusedBlock = true;
-    return new RespOperation.Refusal(INTERRUPTED_BLOCK_ERROR);
+    if ((operation instanceof RespOperation.Commit || operation instanceof RespOperation.Draw)
+        && !connection.hasPermission(Permission.COMMIT)) {
+      return new RespOperation.Refusal(
+          "NOPERM " + request.quoteName() + " needs the commit credential");
+    }
+    // A block refuses any write, and its error names DB.COMMIT.
+    return operation instanceof RespOperation.Commit commit && multiBlock == null
+        ? redisWrites.checkPermit(request, commit)
+        : operation;
   }
 
   private void enqueueOperation(RespOperation operation) {
-    if (operation instanceof RespOperation.Commit && followsRefusedBlock) {
-      refuseRequest(POSSIBLE_REMAINDER_ERROR);
-      return;
-    }
-    Command command = createCommand(operation);
-    if (operation instanceof RespOperation.Commit && canContinueEarlierBlock()) {
-      if (followsIoredisBlock()) {
-        leadingCommits.scheduleResolution();
-        refuseRequest(POSSIBLE_REMAINDER_ERROR);
-      } else {
-        leadingCommits.addCommit(command, operation.countBytes());
-      }
-      return;
-    }
-    // A block of commits has no other command.
-    if (operation instanceof RespOperation.Read || !leadingCommits.isEmpty()) {
-      leadingCommits.releaseCommits();
-    }
-    queue.add(command);
+    queue.add(createCommand(operation));
   }
 
   private Command createCommand(RespOperation operation) {
@@ -240,12 +179,9 @@ final class RespDispatcher {
               registry.getLimits().getMaxReplyBytes(),
               command -> writeReadReply(read, command));
       case RespOperation.Commit commit ->
-          new CommitCommand(
-              commit.writes(),
-              commit.countedKeys(),
-              commit.requestId(),
-              commit.token(),
-              command -> writeCommitReply(commit, command));
+          new CommitCommand(queue, commit.request(), command -> writeCommitReply(commit, command));
+      case RespOperation.Draw draw ->
+          new PermitCommand(draw.count(), command -> writeDrawReply(draw, command));
       case RespOperation.Composite composite ->
           new CompositeCommand(composite.elements().stream().map(this::createCommand).toList());
       case RespOperation.Reply reply ->
@@ -260,14 +196,23 @@ final class RespDispatcher {
     if (error == null) {
       read.encoder().accept(writer, command);
     } else {
+      writer.writeError(ErrorReply.of(error));
+    }
+  }
+
+  private void writeDrawReply(RespOperation.Draw draw, PermitCommand command) {
+    ErrorReply error = command.getError();
+    if (error == null) {
+      draw.encoder().accept(writer, command.formatPermits());
+    } else {
       writer.writeError(error);
     }
   }
 
   private void writeCommitReply(RespOperation.Commit commit, CommitCommand command) {
-    FenceCacheException error = command.getError();
+    ErrorReply error = command.getError();
     if (error == null) {
-      commit.encoder().accept(writer, command.getResults());
+      commit.encoder().accept(writer, command);
     } else {
       writer.writeError(error);
     }

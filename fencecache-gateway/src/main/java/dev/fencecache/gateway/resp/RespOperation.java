@@ -2,17 +2,13 @@ package dev.fencecache.gateway.resp;
 
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
-import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.CommitCommand;
+import dev.fencecache.gateway.command.CommitRequest;
 import dev.fencecache.gateway.command.ReadCommand;
 import dev.fencecache.gateway.command.ReadParameters;
-import dev.fencecache.gateway.command.WriteResult;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** What a valid RESP command asks for. It runs at once, or at {@code EXEC} after {@code MULTI}. */
 sealed interface RespOperation {
@@ -67,17 +63,20 @@ sealed interface RespOperation {
     }
   }
 
-  /** A commit. {@code encoder} receives the result of each write. */
-  record Commit(
-      List<Write> writes,
-      Set<Key> countedKeys,
-      @Nullable RequestId requestId,
-      @Nullable String token,
-      BiConsumer<RespWriter, List<WriteResult>> encoder)
+  /** A draw of permits. {@code encoder} receives the text of each. */
+  record Draw(int count, BiConsumer<RespWriter, List<String>> encoder) implements RespOperation {
+    @Override
+    public long countBytes() {
+      return 0;
+    }
+  }
+
+  /** A commit. {@code encoder} runs only if it succeeds. */
+  record Commit(CommitRequest request, BiConsumer<RespWriter, CommitCommand> encoder)
       implements RespOperation {
     @Override
     public long countBytes() {
-      return CommitCommand.countRequestBytes(writes, token);
+      return request.countBytes();
     }
   }
 }

@@ -20,8 +20,10 @@ final class RespParser {
   /** The approximate heap size of an argument, beyond its bytes. */
   static final int ARGUMENT_OVERHEAD_BYTES = 24;
 
-  static final int MAX_ARGUMENT_COUNT = 1 + 2 * Limits.MAX_TRANSACTION_ROW_COUNT;
-  static final int MAX_COMMAND_BYTES = Limits.MAX_TRANSACTION_BYTES + 1024;
+  // The largest DB.COMMIT has a permit, a token, and "PUT key value IFVERSION version" for each
+  // row.
+  static final int MAX_ARGUMENT_COUNT = 4 + 5 * Limits.MAX_TRANSACTION_ROW_COUNT;
+  static final int MAX_COMMAND_BYTES = Limits.MAX_TRANSACTION_BYTES + (1 << 20);
   static final int MAX_INLINE_BYTES = 16 * 1024;
 
   private static final int MAX_LENGTH_DIGIT_COUNT = 10;
@@ -45,11 +47,6 @@ final class RespParser {
   private long commandBytes;
   private long remainingSkipBytes;
   private @Nullable String limitError;
-  private boolean parsedInlineCommand;
-
-  boolean hasParsedInlineCommand() {
-    return parsedInlineCommand;
-  }
 
   /**
    * Consumes input, and returns the next command or null if it is incomplete.
@@ -69,7 +66,6 @@ final class RespParser {
       } else {
         List<byte[]> command = parseInlineCommand(input);
         if (command == null || !command.isEmpty()) {
-          parsedInlineCommand = true;
           return command;
         }
       }

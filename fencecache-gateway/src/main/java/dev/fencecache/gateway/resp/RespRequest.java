@@ -57,6 +57,13 @@ final class RespRequest {
     return decodeKeyword(takeBytes());
   }
 
+  /** Takes the next argument only if it is {@code keyword}, which is in upper case. */
+  boolean tryTakeKeyword(String keyword) {
+    boolean matches = hasArgument() && decodeKeyword(arguments.get(nextIndex)).equals(keyword);
+    nextIndex += matches ? 1 : 0;
+    return matches;
+  }
+
   Key takeKey() {
     return Key.wrap(takeBytes());
   }

@@ -2,9 +2,7 @@ package dev.fencecache.gateway.resp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.fencecache.client.exception.FenceCacheException;
-import dev.fencecache.client.exception.OverloadedException;
-import dev.fencecache.gateway.command.ErrorKind;
+import dev.fencecache.gateway.command.ErrorReply;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -54,12 +52,10 @@ final class RespWriter {
     writeLine('-', message.replace('\r', ' ').replace('\n', ' '));
   }
 
-  void writeError(FenceCacheException error) {
+  void writeError(ErrorReply error) {
     String retryHint =
-        error instanceof OverloadedException overload
-            ? " retry_after_ms=" + overload.getRetryAfter().toMillis()
-            : "";
-    writeError(ErrorKind.of(error) + retryHint + " " + ErrorKind.formatMessage(error));
+        error.retryAfter() == null ? "" : " retry_after_ms=" + error.retryAfter().toMillis();
+    writeError(error.kind() + retryHint + " " + error.message());
   }
 
   void writeInteger(long value) {

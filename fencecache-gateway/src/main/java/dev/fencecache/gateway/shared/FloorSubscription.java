@@ -3,6 +3,7 @@ package dev.fencecache.gateway.shared;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.message.Message;
+import dev.fencecache.core.runtime.ClockReading;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
@@ -32,8 +33,8 @@ final class FloorSubscription implements ConnectionHandler {
   private final Member self;
   private final Member publisher;
   private GatewayMembership roster;
-  private Deadline expiry;
-  private Deadline requestedExpiry;
+  private ClockReading expiry;
+  private ClockReading requestedExpiry;
   private @Nullable Connection connection;
   private long appliedSequence;
   private long lastCallId;
@@ -48,7 +49,7 @@ final class FloorSubscription implements ConnectionHandler {
       Member self,
       Member publisher,
       GatewayMembership roster,
-      Deadline implicitExpiry) {
+      ClockReading implicitExpiry) {
     this.context = context;
     this.floors = floors;
     this.self = self;
@@ -59,7 +60,7 @@ final class FloorSubscription implements ConnectionHandler {
     openConnection();
   }
 
-  boolean hasLease(Deadline now) {
+  boolean hasLease(ClockReading now) {
     return expiry.isAfter(now);
   }
 
@@ -80,7 +81,7 @@ final class FloorSubscription implements ConnectionHandler {
    * Called at each tick. A request follows only a grant, so that a holder which receives nothing
    * does not extend the lease that the publisher waits for.
    */
-  void renewLease(Deadline now) {
+  void renewLease(ClockReading now) {
     silentTickCount = hasLease(now) ? 0 : silentTickCount + 1;
     if (connection == null) {
       openConnection();
@@ -88,12 +89,6 @@ final class FloorSubscription implements ConnectionHandler {
       requestLease(connection);
     } else if (++unansweredTickCount >= MAX_UNANSWERED_TICK_COUNT) {
       close();
-    }
-  }
-
-  void sendReport(GatewayMessage.LostReplyReport report) {
-    if (connection != null) {
-      connection.send(report);
     }
   }
 
@@ -116,9 +111,6 @@ final class FloorSubscription implements ConnectionHandler {
       for (KeyFloor floor : update.keyFloors()) {
         floors.raiseKeyFloor(
             floor.keyHash(), new LogPosition(roster.historyId(), floor.position()));
-        if (floor.written()) {
-          floors.recordPeerWrite(floor.keyHash());
-        }
       }
       appliedSequence = update.sequence();
       source.send(new FloorAcknowledgement(appliedSequence));
@@ -149,7 +141,7 @@ final class FloorSubscription implements ConnectionHandler {
   private void requestLease(Connection target) {
     awaitingGrant = true;
     unansweredTickCount = 0;
-    requestedExpiry = Deadline.readClocks(context.getClock()).plusNanos(LEASE_NANOS);
+    requestedExpiry = ClockReading.of(context.getClock()).plusNanos(LEASE_NANOS);
     // At the publisher, the request replaces an implicit lease, which is longer.
     expiry = expiry.limitTo(requestedExpiry);
     target.send(

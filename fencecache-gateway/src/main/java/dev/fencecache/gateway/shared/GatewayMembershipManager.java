@@ -11,6 +11,7 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.TransactionRequest;
+import dev.fencecache.core.runtime.ClockReading;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.gateway.command.Callbacks;
 import dev.fencecache.gateway.command.ClusterClient;
@@ -61,14 +62,14 @@ final class GatewayMembershipManager {
      * @param position at or after the version's write
      * @param previousExpiry the end of the membership that earlier versions of this term prove
      */
-    void onRoster(GatewayMembership roster, long position, Deadline previousExpiry);
+    void onRoster(GatewayMembership roster, long position, ClockReading previousExpiry);
 
     void onTermEnd();
 
     /** Returns the gateways to suspect now. */
     List<Member> takeSilentGateways();
 
-    boolean hasAllLeases(Deadline now);
+    boolean hasAllLeases(ClockReading now);
 
     /**
      * Returns whether {@code gateway} has no lease from this one, and if so grants it none until
@@ -85,7 +86,7 @@ final class GatewayMembershipManager {
   private GatewayMembership roster = GatewayMembership.UNKNOWN;
   private GatewayMembership lastTermRoster = GatewayMembership.UNKNOWN;
   private ExpiredPosition expiredPosition = new ExpiredPosition();
-  private Deadline expiry;
+  private ClockReading expiry;
   private long committedHistoryId = LogPosition.NO_HISTORY;
   private @Nullable LogPosition lastTermStart;
   private String lastError = "none";
@@ -100,14 +101,14 @@ final class GatewayMembershipManager {
     this.client = client;
     this.self = self;
     this.listener = listener;
-    this.expiry = Deadline.readClocks(context.getClock());
+    this.expiry = ClockReading.of(context.getClock());
   }
 
-  boolean isMember(Deadline now) {
+  boolean isMember(ClockReading now) {
     return isListedAt(now.plusNanos(UNLEASED_MARGIN_NANOS)) || isLeasedMember(now);
   }
 
-  boolean isLeasedMember(Deadline now) {
+  boolean isLeasedMember(ClockReading now) {
     return isListedAt(now) && listener.hasAllLeases(now);
   }
 
@@ -138,7 +139,7 @@ final class GatewayMembershipManager {
       return;
     }
     readPending = true;
-    Deadline startedAt = Deadline.readClocks(context.getClock());
+    ClockReading startedAt = ClockReading.of(context.getClock());
     client.read(
         GatewayRosterRow.KEY,
         isListedAt(startedAt.plusNanos(MIN_REMAINING_NANOS)) && listener.hasAllLeases(startedAt)
@@ -155,11 +156,11 @@ final class GatewayMembershipManager {
             }));
   }
 
-  private boolean isListedAt(Deadline time) {
+  private boolean isListedAt(ClockReading time) {
     return inTerm && !leaving && expiry.isAfter(time);
   }
 
-  private void handleAnswer(FreshAnswer fresh, Deadline startedAt) {
+  private void handleAnswer(FreshAnswer fresh, ClockReading startedAt) {
     Answer answer = fresh.getAnswer();
     GatewayMembership previous = roster;
     boolean changed =

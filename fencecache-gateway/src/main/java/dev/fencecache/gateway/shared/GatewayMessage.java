@@ -2,17 +2,14 @@ package dev.fencecache.gateway.shared;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.message.Message;
-import dev.fencecache.gateway.command.LostReply;
 import java.util.List;
 
 /** The messages between a {@link FloorSubscription} and a {@link FloorPublisher}. */
 sealed interface GatewayMessage extends Message {
   int MAX_KEY_FLOOR_COUNT = 65_536;
 
-  /**
-   * The floor of the keys with one hash. {@code written} is true for a commit and false for a read.
-   */
-  record KeyFloor(long keyHash, long position, boolean written) {}
+  /** The floor of the keys with one hash. */
+  record KeyFloor(long keyHash, long position) {}
 
   /**
    * Asks for a lease. {@code holder} has adopted the roster of {@code rosterVersion}. The address
@@ -30,9 +27,6 @@ sealed interface GatewayMessage extends Message {
   /** Raises the holder's floors. A connection's updates are numbered from 1. */
   record FloorUpdate(long sequence, long baseFloor, List<KeyFloor> keyFloors)
       implements GatewayMessage {}
-
-  /** Lets the publisher recognize the resend of a commit that the holder has received. */
-  record LostReplyReport(LostReply reply) implements GatewayMessage {}
 
   /** Says that the holder has applied the connection's updates through {@code sequence}. */
   record FloorAcknowledgement(long sequence) implements GatewayMessage {}

@@ -5,20 +5,14 @@ import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.codec.MessageCodec;
 import dev.fencecache.core.codec.WireReader;
 import dev.fencecache.core.codec.WireWriter;
-import dev.fencecache.core.data.Limits;
-import dev.fencecache.core.data.RequestId;
-import dev.fencecache.gateway.command.LostReply;
-import dev.fencecache.gateway.command.ResendPolicy;
 import dev.fencecache.gateway.shared.GatewayMessage.FloorAcknowledgement;
 import dev.fencecache.gateway.shared.GatewayMessage.FloorUpdate;
 import dev.fencecache.gateway.shared.GatewayMessage.KeyFloor;
 import dev.fencecache.gateway.shared.GatewayMessage.LeaseGrant;
 import dev.fencecache.gateway.shared.GatewayMessage.LeaseRequest;
-import dev.fencecache.gateway.shared.GatewayMessage.LostReplyReport;
-import java.util.Iterator;
 import java.util.List;
 
-/** The encodings of {@link GatewayMessage}, with type ids 112 to 115 and 150. */
+/** The encodings of {@link GatewayMessage}, with type ids 112 to 115. */
 public final class GatewayMessageCodec {
   private GatewayMessageCodec() {}
 
@@ -38,7 +32,7 @@ public final class GatewayMessageCodec {
                 readGateway(in),
                 in.readLong(),
                 in.readVarLong(),
-                in.readAppended(WireReader::readString, "")));
+                in.readString()));
     codec.registerType(
         113,
         LeaseGrant.class,
@@ -52,58 +46,20 @@ public final class GatewayMessageCodec {
                 .writeVarLong(update.baseFloor())
                 .writeList(
                     update.keyFloors(),
-                    (item, floor) -> item.writeLong(floor.keyHash()).writeVarLong(floor.position()))
-                .writeList(update.keyFloors(), (item, floor) -> item.writeBoolean(floor.written())),
+                    (item, floor) ->
+                        item.writeLong(floor.keyHash()).writeVarLong(floor.position())),
         in -> new FloorUpdate(in.readVarLong(), in.readVarLong(), readKeyFloors(in)));
     codec.registerType(
         115,
         FloorAcknowledgement.class,
         (out, acknowledgement) -> out.writeVarLong(acknowledgement.sequence()),
         in -> new FloorAcknowledgement(in.readVarLong()));
-    codec.registerType(
-        150,
-        LostReplyReport.class,
-        (out, report) -> writeLostReply(out, report.reply()),
-        in -> new LostReplyReport(readLostReply(in)));
-  }
-
-  static void writeLostReply(WireWriter out, LostReply reply) {
-    out.writeLong(reply.fingerprint())
-        .writeEnum(reply.policy())
-        .writeLong(reply.requestId().high())
-        .writeLong(reply.requestId().low())
-        .writeList(reply.versions(), WireWriter::writeLong)
-        .writeList(reply.keyHashes(), WireWriter::writeLong)
-        .writeEnum(reply.status());
-  }
-
-  static LostReply readLostReply(WireReader in) {
-    return new LostReply(
-        in.readLong(),
-        in.readEnum(ResendPolicy.values()),
-        new RequestId(in.readLong(), in.readLong()),
-        in.readList(Limits.MAX_TRANSACTION_ROW_COUNT, WireReader::readLong),
-        in.readList(Limits.MAX_TRANSACTION_ROW_COUNT, WireReader::readLong),
-        in.readEnum(LostReply.Status.values()));
   }
 
   private static List<KeyFloor> readKeyFloors(WireReader in) {
-    List<KeyFloor> floors =
-        in.readList(
-            GatewayMessage.MAX_KEY_FLOOR_COUNT,
-            item -> new KeyFloor(item.readLong(), item.readVarLong(), /* written= */ false));
-    Iterator<Boolean> writtenFlags =
-        in.readAppended(
-                list -> list.readList(floors.size(), WireReader::readBoolean), List.<Boolean>of())
-            .iterator();
-    return floors.stream()
-        .map(
-            floor ->
-                new KeyFloor(
-                    floor.keyHash(),
-                    floor.position(),
-                    writtenFlags.hasNext() && writtenFlags.next()))
-        .toList();
+    return in.readList(
+        GatewayMessage.MAX_KEY_FLOOR_COUNT,
+        item -> new KeyFloor(item.readLong(), item.readVarLong()));
   }
 
   static void writeGateway(WireWriter out, Member gateway) {

@@ -2,6 +2,7 @@ package dev.fencecache.gateway.shared;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.runtime.ClockReading;
 import dev.fencecache.core.runtime.NodeContext;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -44,7 +45,7 @@ final class LeaseEpoch {
   }
 
   /** Returns the number of other gateways whose replies the session's floors may not cover. */
-  int countMissingLeases(Deadline now) {
+  int countMissingLeases(ClockReading now) {
     int missingCount = 0;
     for (FloorSubscription subscription : subscriptions.values()) {
       missingCount += subscription.hasLease(now) ? 0 : 1;
@@ -52,7 +53,7 @@ final class LeaseEpoch {
     return missingCount;
   }
 
-  void adoptRoster(GatewayMembership newRoster, long position, Deadline previousExpiry) {
+  void adoptRoster(GatewayMembership newRoster, long position, ClockReading previousExpiry) {
     roster = newRoster;
     // A gateway that is not listed replied only with states from before this version.
     floors.raiseBaseFloor(new LogPosition(roster.historyId(), position));
@@ -71,11 +72,7 @@ final class LeaseEpoch {
     }
   }
 
-  void broadcastReport(GatewayMessage.LostReplyReport report) {
-    subscriptions.values().forEach(subscription -> subscription.sendReport(report));
-  }
-
-  void maintainLeases(Deadline now) {
+  void maintainLeases(ClockReading now) {
     subscriptions.values().forEach(subscription -> subscription.renewLease(now));
     publisher.expireLeases(roster);
   }

@@ -7,7 +7,4 @@ public interface SessionFloors {
   void raiseBaseFloor(LogPosition floor);
 
   void raiseKeyFloor(long keyHash, LogPosition floor);
-
-  /** Records that another gateway has committed the key. */
-  void recordPeerWrite(long keyHash);
 }

@@ -7,13 +7,12 @@ import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.message.Message;
+import dev.fencecache.core.runtime.ClockReading;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.gateway.command.ClusterClient;
-import dev.fencecache.gateway.command.ResendIndex;
 import dev.fencecache.gateway.shared.GatewayMessage.KeyFloor;
-import dev.fencecache.gateway.shared.GatewayMessage.LostReplyReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -36,7 +35,6 @@ public final class SharedSession implements ConnectionHandler {
   private record PendingReply(
       long @Nullable [] keyHashes,
       LogPosition position,
-      boolean written,
       long createdAtNanos,
       Runnable sender,
       Consumer<FenceCacheException> failureHandler) {}
@@ -48,7 +46,6 @@ public final class SharedSession implements ConnectionHandler {
   private final GatewayMembershipManager membership;
   private List<PendingReply> pendingReplies = new ArrayList<>();
   private @Nullable LeaseEpoch term;
-  private @Nullable ResendIndex resendIndex;
   private boolean releaseScheduled;
 
   // For gauges, which other threads read.
@@ -103,10 +100,6 @@ public final class SharedSession implements ConnectionHandler {
   public void onMessage(Connection connection, Message message) {
     if (term == null) {
       connection.close();
-    } else if (message instanceof LostReplyReport report) {
-      if (resendIndex != null) {
-        resendIndex.addLostReply(report.reply());
-      }
     } else {
       term.publisher.onMessage(connection, message);
     }
@@ -119,19 +112,9 @@ public final class SharedSession implements ConnectionHandler {
     }
   }
 
-  void shareResendIndex(ResendIndex index) {
-    resendIndex = index;
-    index.setLostReplyListener(
-        reply -> {
-          if (term != null) {
-            term.broadcastReport(new LostReplyReport(reply));
-          }
-        });
-  }
-
   /** Returns the term if the session's floors cover every reply of every gateway, else null. */
   @Nullable LeaseEpoch findLeasedTerm() {
-    Deadline now = readClocks();
+    ClockReading now = readClocks();
     return membership.isLeasedMember(now) ? findCurrentTerm() : null;
   }
 
@@ -152,12 +135,11 @@ public final class SharedSession implements ConnectionHandler {
   void settleStates(
       long @Nullable [] keyHashes,
       LogPosition position,
-      boolean written,
       Runnable sender,
       Consumer<FenceCacheException> failureHandler) {
     pendingReplies.add(
         new PendingReply(
-            keyHashes, position, written, context.getClock().readNanos(), sender, failureHandler));
+            keyHashes, position, context.getClock().readNanos(), sender, failureHandler));
     if (term != null && term.publisher.canPublish() && !releaseScheduled) {
       releaseScheduled = true;
       context.execute(
@@ -170,7 +152,7 @@ public final class SharedSession implements ConnectionHandler {
 
   private void handleTick() {
     membership.pollRoster();
-    Deadline now = readClocks();
+    ClockReading now = readClocks();
     rosterSize = term == null ? 0 : term.getRoster().entries().size();
     missingLeaseCount = term == null ? 0 : term.countMissingLeases(now);
     if (term != null) {
@@ -181,7 +163,7 @@ public final class SharedSession implements ConnectionHandler {
 
   /** Sends or fails the replies that need not wait, and publishes the floors of the others. */
   private void releaseReplies() {
-    Deadline now = readClocks();
+    ClockReading now = readClocks();
     LeaseEpoch current = findMemberTerm(now);
     var keyFloors = new LinkedHashSet<KeyFloor>();
     long baseFloor = 0;
@@ -208,7 +190,7 @@ public final class SharedSession implements ConnectionHandler {
           baseFloor = Math.max(baseFloor, position);
         } else if (keyFloors.size() + keyHashes.length <= GatewayMessage.MAX_KEY_FLOOR_COUNT) {
           for (long keyHash : keyHashes) {
-            keyFloors.add(new KeyFloor(keyHash, position, reply.written()));
+            keyFloors.add(new KeyFloor(keyHash, position));
           }
         }
       }
@@ -241,7 +223,7 @@ public final class SharedSession implements ConnectionHandler {
     }
   }
 
-  private @Nullable LeaseEpoch findMemberTerm(Deadline now) {
+  private @Nullable LeaseEpoch findMemberTerm(ClockReading now) {
     return membership.isMember(now) ? findCurrentTerm() : null;
   }
 
@@ -251,8 +233,8 @@ public final class SharedSession implements ConnectionHandler {
         : null;
   }
 
-  private Deadline readClocks() {
-    return Deadline.readClocks(context.getClock());
+  private ClockReading readClocks() {
+    return ClockReading.of(context.getClock());
   }
 
   private final class TermListener implements GatewayMembershipManager.Listener {
@@ -266,7 +248,7 @@ public final class SharedSession implements ConnectionHandler {
     }
 
     @Override
-    public void onRoster(GatewayMembership roster, long position, Deadline previousExpiry) {
+    public void onRoster(GatewayMembership roster, long position, ClockReading previousExpiry) {
       if (term != null) {
         term.adoptRoster(roster, position, previousExpiry);
       }
@@ -281,7 +263,7 @@ public final class SharedSession implements ConnectionHandler {
     }
 
     @Override
-    public boolean hasAllLeases(Deadline now) {
+    public boolean hasAllLeases(ClockReading now) {
       return term != null && term.countMissingLeases(now) == 0;
     }
 

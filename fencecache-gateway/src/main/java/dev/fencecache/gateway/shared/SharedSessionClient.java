@@ -10,17 +10,15 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.Callbacks;
 import dev.fencecache.gateway.command.ClusterClient;
-import dev.fencecache.gateway.command.ResendIndex;
 import dev.fencecache.gateway.command.SessionPosition;
 import java.util.Iterator;
 import java.util.List;
-import java.util.UUID;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
@@ -79,13 +77,8 @@ public final class SharedSessionClient implements ClusterClient {
   }
 
   @Override
-  public void shareResendIndex(ResendIndex index) {
-    session.shareResendIndex(index);
-  }
-
-  @Override
-  public void setPeerWriteListener(LongConsumer listener) {
-    local.setPeerWriteListener(listener);
+  public void drawPermits(int count, ResultCallback<List<Permit>> callback) {
+    local.drawPermits(count, callback);
   }
 
   @Override
@@ -147,7 +140,6 @@ public final class SharedSessionClient implements ClusterClient {
       session.settleStates(
           new long[] {key.getHash()},
           new LogPosition(answer.historyId(), answer.validFrom()),
-          /* written= */ false,
           () -> callback.onAnswer(fresh),
           callback::onFailure);
     }
@@ -155,7 +147,6 @@ public final class SharedSessionClient implements ClusterClient {
 
   private void settleCommit(
       TransactionRequest transaction, Receipt receipt, ResultCallback<Receipt> callback) {
-    var requestId = new UUID(transaction.requestId().high(), transaction.requestId().low());
     LongStream keyHashes = transaction.writes().stream().map(Write::key).mapToLong(Key::getHash);
     long[] indirectKeyHashes = receipt.indirectKeyHashes();
     session.settleStates(
@@ -163,10 +154,13 @@ public final class SharedSessionClient implements ClusterClient {
             ? null
             : LongStream.concat(keyHashes, LongStream.of(indirectKeyHashes)).toArray(),
         new LogPosition(receipt.historyId(), receipt.position()),
-        /* written= */ true,
         () -> callback.onResult(receipt),
-        error ->
-            callback.onFailure(
-                new CommitOutcomeUnknownException(String.valueOf(error.getMessage()), requestId)));
+        error -> {
+          var unknown =
+              new CommitOutcomeUnknownException(
+                  String.valueOf(error.getMessage()), transaction.requestId().toUuid());
+          unknown.initCause(error);
+          callback.onFailure(unknown);
+        });
   }
 }

@@ -1,13 +1,11 @@
 package dev.fencecache.gateway.command;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
 
 import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.operation.ResultCallback;
 import dev.fencecache.client.engine.read.ReadCallback;
-import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.OverloadedException;
@@ -22,43 +20,37 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Commits writes, and determines which of the counted keys had a row at that instant. A receipt
- * does not say, so it reads their versions and makes those the commit's conditions. The count is
- * therefore exact however stale the reads were. After a conflict it reads from the primary.
+ * Deletes rows, and determines which of them existed at that instant. A receipt does not say, so it
+ * reads their versions and makes those the commit's conditions. The count is therefore exact
+ * however stale the reads were. After a conflict it reads from the primary.
  */
-final class CountingCommit {
+final class CountingDelete {
   private static final int MAX_ATTEMPT_COUNT = 32;
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-  static final ReadRequirement PRIMARY_READ =
+  private static final ReadRequirement PRIMARY_READ =
       new ReadRequirement(ReadRequirement.MAX_STALENESS_NANOS, /* primaryOnly= */ true, 0, null);
-
-  record Result(Receipt receipt, Set<Key> existingKeys) {}
 
   private final CommandQueue queue;
   private final List<Write> writes;
-  private final Set<Key> countedKeys;
   private final BiConsumer<TransactionRequest, ResultCallback<Receipt>> committer;
-  private final ResultCallback<Result> callback;
+  private final ResultCallback<Receipt> callback;
   private final Map<Key, Long> versions = new HashMap<>();
   private @Nullable FenceCacheException readError;
-  private @Nullable VersionConflictException lastConflict;
+  private boolean conflicted;
   private int pendingReadCount;
   private int attemptCount;
 
-  CountingCommit(
+  CountingDelete(
       CommandQueue queue,
       List<Write> writes,
-      Set<Key> countedKeys,
       BiConsumer<TransactionRequest, ResultCallback<Receipt>> committer,
-      ResultCallback<Result> callback) {
+      ResultCallback<Receipt> callback) {
     this.queue = queue;
     this.writes = writes;
-    this.countedKeys = countedKeys;
     this.committer = committer;
     this.callback = callback;
   }
@@ -67,13 +59,15 @@ final class CountingCommit {
     attemptCount++;
     readError = null;
     for (Write write : writes) {
-      // The caller's own conditions are read to tell their conflicts from those of the count.
-      if (countedKeys.contains(write.key()) || (lastConflict != null && isConditional(write))) {
-        pendingReadCount++;
-        queue.getReadWindow().addRead(new VersionRead(write.key()));
-      }
+      pendingReadCount++;
+      queue.getReadWindow().addRead(new VersionRead(write.key()));
     }
     queue.advance();
+  }
+
+  /** Returns the number of rows that the committed attempt deleted. */
+  long countExistingRows() {
+    return versions.values().stream().filter(version -> version != Answer.NO_VERSION).count();
   }
 
   private void completeRead() {
@@ -81,34 +75,21 @@ final class CountingCommit {
       queue.advance();
     } else if (readError != null) {
       handleFailure(readError);
-    } else if (lastConflict != null && writes.stream().anyMatch(this::failsOwnCondition)) {
-      callback.onFailure(lastConflict);
     } else {
       committer.accept(
           new TransactionRequest(
               RequestIds.generateId(), writes.stream().map(this::addCondition).toList()),
-          Callbacks.of(this::completeCommit, this::handleFailure));
+          Callbacks.of(callback::onResult, this::handleFailure));
     }
   }
 
-  private void completeCommit(Receipt receipt) {
-    Set<Key> existingKeys =
-        countedKeys.stream().filter(key -> getVersion(key) != Answer.NO_VERSION).collect(toSet());
-    callback.onResult(new Result(receipt, existingKeys));
-  }
-
   private void handleFailure(FenceCacheException error) {
-    if (error instanceof VersionConflictException conflict) {
-      lastConflict = conflict;
+    if (error instanceof VersionConflictException) {
+      conflicted = true;
       retryCommit();
     } else if (readError instanceof HistoryChangedException) {
       // This is the shared session's report. The connection gets its own from the commit.
       retryCommit();
-    } else if (error instanceof CommitOutcomeUnknownException) {
-      // The id belongs to writes with conditions that the caller does not know.
-      callback.onFailure(
-          ErrorKind.createUnknownOutcomeWithoutId(
-              "the DEL or UNLINK may have taken effect, or still may; read the rows with DB.GET PRIMARY"));
     } else {
       callback.onFailure(error);
     }
@@ -128,21 +109,11 @@ final class CountingCommit {
   }
 
   private Write addCondition(Write write) {
-    return countedKeys.contains(write.key())
-        ? new Write(write.key(), write.value(), getVersion(write.key()))
-        : write;
-  }
-
-  private boolean failsOwnCondition(Write write) {
-    return isConditional(write) && write.expectedVersion() != getVersion(write.key());
+    return new Write(write.key(), write.value(), getVersion(write.key()));
   }
 
   private long getVersion(Key key) {
     return requireNonNull(versions.get(key));
-  }
-
-  private static boolean isConditional(Write write) {
-    return write.expectedVersion() != Write.ANY_VERSION;
   }
 
   private final class VersionRead implements ReadWindow.PacedRead, ReadCallback {
@@ -162,9 +133,7 @@ final class CountingCommit {
     public void send(int expectedBytes) {
       chargedBytes = expectedBytes;
       if (readError == null) {
-        queue
-            .getClient()
-            .read(key, lastConflict == null ? ReadRequirement.DEFAULT : PRIMARY_READ, this);
+        queue.getClient().read(key, conflicted ? PRIMARY_READ : ReadRequirement.DEFAULT, this);
       } else {
         onFailure(readError);
       }

@@ -1,20 +1,17 @@
 package dev.fencecache.gateway.resp;
 
 import dev.fencecache.core.data.Key;
-import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.Arguments;
 import dev.fencecache.gateway.command.KeyRead;
 import dev.fencecache.gateway.command.ReadCommand;
 import dev.fencecache.gateway.command.ReadParameters;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Translates the commands that read and commit rows. */
-final class DataCommands {
-  private DataCommands() {}
+/** Translates the commands that read rows. */
+final class ReadCommands {
+  private ReadCommands() {}
 
   /** Returns the request's operation, or null if it is not one of these commands. */
   static @Nullable RespOperation translateRequest(RespRequest request) {
@@ -25,15 +22,13 @@ final class DataCommands {
       }
       case "MGET" ->
           new RespOperation.Read(
-              request.takeKeys(), ReadParameters.DEFAULT, DataCommands::writeValues);
+              request.takeKeys(), ReadParameters.DEFAULT, ReadCommands::writeValues);
       case "EXISTS" ->
           new RespOperation.Read(
-              request.takeKeys(), ReadParameters.EXISTS, DataCommands::writeRowCount);
+              request.takeKeys(), ReadParameters.EXISTS, ReadCommands::writeRowCount);
       case "DB.GET" -> translateVersionedGet(request);
       case "DB.TOKEN" -> translateTokenRequest(request, ReadParameters.DEFAULT);
       case "DB.SYNC" -> translateTokenRequest(request, ReadParameters.SYNC);
-      case "DB.PUT" -> translateCommit(request, request.takeKey(), request.takeBytes());
-      case "DB.DELETE" -> translateCommit(request, request.takeKey(), null);
       default -> null;
     };
   }
@@ -70,30 +65,7 @@ final class DataCommands {
     return new RespOperation.Read(
         List.of(key),
         new ReadParameters(maxStalenessNanos, primaryOnly, token),
-        DataCommands::writeVersionedValue);
-  }
-
-  private static RespOperation translateCommit(
-      RespRequest request, Key key, byte @Nullable [] value) {
-    long expectedVersion = Write.ANY_VERSION;
-    RequestId requestId = null;
-    String token = null;
-    while (request.hasArgument()) {
-      String option = request.takeKeyword();
-      switch (option) {
-        case "IFVERSION" ->
-            expectedVersion = Arguments.parseNumber(option, request.takeText(), Long.MAX_VALUE);
-        case "ID" -> requestId = Arguments.parseRequestId(request.takeBytes());
-        case "TOKEN" -> token = request.takeText();
-        default -> throw request.rejectOption(option);
-      }
-    }
-    return new RespOperation.Commit(
-        List.of(new Write(key, value, expectedVersion)),
-        Set.of(),
-        requestId,
-        token,
-        (writer, results) -> writer.writeInteger(results.getFirst().version()));
+        ReadCommands::writeVersionedValue);
   }
 
   private static void writeValues(RespWriter writer, ReadCommand read) {
