@@ -38,7 +38,8 @@ async function connectClient(library, port) {
 
 const [library, port, key] = process.argv.slice(2);
 const client = await connectClient(library, Number(port));
-const commitValue = () => client.sendCommand("DB.PUT", key, "edited", "ID", key);
+const permit = String(await client.sendCommand("DB.PERMIT"));
+const commitValue = () => client.sendCommand("DB.PUT", key, "edited", "PERMIT", permit);
 const version = await commitValue().catch(commitValue);
 const values = await client.getValues([key, "absent"]);
 const reads = await Promise.allSettled(

@@ -7,16 +7,17 @@ import redis
 OVERLOAD_READ_COUNT = 250
 
 
-def commit_value(client: redis.Redis, key: str) -> int:
-    return int(client.execute_command("DB.PUT", key, "edited", "ID", key))
+def commit_value(client: redis.Redis, key: str, permit: str) -> int:
+    return int(client.execute_command("DB.PUT", key, "edited", "PERMIT", permit))
 
 
 def run_scenario(port: int, key: str) -> None:
     client = redis.Redis("127.0.0.1", port, decode_responses=True)
+    permit = client.execute_command("DB.PERMIT")
     try:
-        version = commit_value(client, key)
+        version = commit_value(client, key, permit)
     except redis.ConnectionError:
-        version = commit_value(client, key)
+        version = commit_value(client, key, permit)
     value, absent_value = client.pipeline().get(key).get("absent").execute()
     pipeline = client.pipeline(transaction=False)
     for index in range(OVERLOAD_READ_COUNT):

@@ -145,7 +145,7 @@ class PipelineTest {
         "DB.PUT c 2 IFVERSION 9",
         "DB.PUT d 2 PERMIT " + client.drawPermit(),
         "DB.PUT e 2");
-    client.resume();
+    client.completeCallsInOrder();
 
     assertThat(caller.receiveText())
         .containsPattern(":2\r\n:3\r\n-CONFLICT other version.*\r\n:4\r\n:5\r\n$");

@@ -34,14 +34,14 @@ class ResourceLimitTest {
                     "DB.PUT a " + LARGEST_VALUE + "v",
                     "GET " + "k".repeat(1025),
                     "MGET" + " k".repeat(1001),
-                    "MGET" + " k".repeat(20_001),
+                    "MGET" + " k".repeat(50_004),
                     "DB.PUT a " + LARGEST_VALUE)
                 .lines())
         .containsExactly(
             "-ERR value_bytes=1048577 exceeds the limit of 1048576",
             "-ERR key_bytes=1025 must be between 1 and 1024",
             "-ERR read_key_count=1001 must be between 0 and 1000",
-            "-ERR argument_count=20002 exceeds the limit of 20001",
+            "-ERR argument_count=50005 exceeds the limit of 50004",
             ":1");
     assertThat(gateway.getBufferedBytes()).isZero();
   }
@@ -211,7 +211,7 @@ class ResourceLimitTest {
   void leavesHttpChunksUndecodedWhileConnectionYields() {
     Caller uploader = gateway.openHttp();
     String request =
-        "PUT /v1/keys/a HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n"
+        "PUT /v1/keys/a HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\nFencecache-Permit: " + client.drawPermit() + "\r\n\r\n"
             + "1\r\nv\r\n".repeat(200_000)
             + "0\r\n\r\n";
 

@@ -160,7 +160,7 @@ class RespPermitTest {
         .map(CommitOptions::predecessorId)
         .containsExactly(null, new Permit(1, 1).toRequestId());
 
-    client.resume();
+    client.completeCallsInOrder();
 
     assertThat(caller.receiveText()).isEqualTo(joinLines(":1", ":2", ":3", "$1", "2"));
     assertThat(client.transactions)

@@ -84,11 +84,16 @@ final class ScriptedClient implements ClusterClient {
     rows.put(Key.of(key), new Answer(historyId, template, version, position, position));
   }
 
-  void resume() {
-    paused = false;
+  /** Completes the calls in their order, including those that they cause, and stays paused. */
+  void completeCallsInOrder() {
     while (!pendingCalls.isEmpty()) {
       pendingCalls.removeFirst().run();
     }
+  }
+
+  void resume() {
+    paused = false;
+    completeCallsInOrder();
   }
 
   @Override

@@ -19,7 +19,7 @@ import redis.clients.jedis.Response;
 interface CounterConnection extends AutoCloseable {
   Duration TIMEOUT = Duration.ofSeconds(10);
 
-  /** Commits {@code counter} under a request id, so that the call can be repeated. */
+  /** Commits {@code counter} under a new permit. */
   void commitCounter(String key, long counter) throws IOException, InterruptedException;
 
   /** Reads {@code keys} in order. An absent row counts as 0. */
@@ -36,8 +36,7 @@ interface CounterConnection extends AutoCloseable {
 
     @Override
     public void commitCounter(String key, long counter) {
-      jedis.sendCommand(
-          () -> "DB.PUT".getBytes(UTF_8), key, Long.toString(counter), "ID", key + "=" + counter);
+      GatewayWrites.putValue(jedis, key, Long.toString(counter));
     }
 
     @Override
@@ -65,9 +64,9 @@ interface CounterConnection extends AutoCloseable {
     @Override
     public void commitCounter(String key, long counter) throws IOException, InterruptedException {
       sendRequest(
-          key,
+          "keys/" + key,
           HttpRequest.newBuilder()
-              .header("Idempotency-Key", key + "=" + counter)
+              .header("Fencecache-Permit", sendRequest("permits", HttpRequest.newBuilder().POST(HttpRequest.BodyPublishers.noBody())).body())
               .PUT(HttpRequest.BodyPublishers.ofString(Long.toString(counter))));
     }
 
@@ -75,7 +74,7 @@ interface CounterConnection extends AutoCloseable {
     public List<Long> readCounters(List<String> keys) throws IOException, InterruptedException {
       var counters = new ArrayList<Long>();
       for (String key : keys) {
-        HttpResponse<String> response = sendRequest(key, HttpRequest.newBuilder());
+        HttpResponse<String> response = sendRequest("keys/" + key, HttpRequest.newBuilder());
         counters.add(response.statusCode() == 200 ? Long.parseLong(response.body()) : 0);
       }
       return counters;
@@ -86,9 +85,9 @@ interface CounterConnection extends AutoCloseable {
       client.shutdownNow();
     }
 
-    private HttpResponse<String> sendRequest(String key, HttpRequest.Builder request)
+    private HttpResponse<String> sendRequest(String path, HttpRequest.Builder request)
         throws IOException, InterruptedException {
-      request.uri(URI.create("http://" + address + "/v1/keys/" + key)).timeout(TIMEOUT);
+      request.uri(URI.create("http://" + address + "/v1/" + path)).timeout(TIMEOUT);
       HttpResponse<String> response =
           client.send(request.build(), HttpResponse.BodyHandlers.ofString());
       if (response.statusCode() >= 300 && !response.body().contains("NOROW")) {

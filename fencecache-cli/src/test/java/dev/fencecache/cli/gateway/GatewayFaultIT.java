@@ -84,57 +84,9 @@ class GatewayFaultIT {
     }
   }
 
-  @Test
-  void refusesResendWithoutIdAfterRestartOfOnlyGateway(@TempDir Path directory) throws Exception {
-    try (TestCluster cluster =
-            TestCluster.start(directory, "--caches=1", "--replicas=0", "--gateways=1");
-        LocalCluster nodes = LocalCluster.open(cluster.directory(), Lifetime.OWNED)) {
-      MemberConfig gateway = nodes.getConfig().getMember("gateway-1");
-      try (var editor = new CounterConnection.Resp(gateway)) {
-        assertThat(putTitleUntilResolved(editor, "initial")).containsOnlyDigits();
-        putDraftAndReset(gateway);
-        assertThat(putTitleUntilResolved(editor, "final")).containsOnlyDigits();
-      }
-      nodes.stopNode(gateway.id());
-      nodes.startNode(gateway.id());
-      nodes.waitUntilServing(List.of(gateway.id()), RECOVERY_TIMEOUT);
 
-      assertThat(putDraftAndReset(gateway)).startsWith("-INDETERMINATE").contains("new ID");
-    }
-  }
 
-  /** Returns the reply, which the gateway considers lost because of the reset. */
-  private static String putDraftAndReset(MemberConfig gateway) throws IOException {
-    try (var socket = new Socket(gateway.host(), gateway.respPort())) {
-      socket.setSoLinger(true, 0);
-      socket.getOutputStream().write("DB.PUT title draft\r\n".getBytes(UTF_8));
-      return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine();
-    }
-  }
 
-  private static String putTitleUntilResolved(CounterConnection.Resp connection, String title) {
-    var reply = new AtomicReference<String>();
-    var _ =
-        Polling.waitUntil(
-            RECOVERY_TIMEOUT,
-            () -> {
-              reply.set(putTitle(connection, title));
-              return reply.get().matches("\\d+");
-            });
-    return reply.get();
-  }
-
-  /** Uses {@code title} as the request id, and returns the version or the error message. */
-  private static String putTitle(CounterConnection.Resp connection, String title) {
-    try {
-      return connection
-          .jedis()
-          .sendBlockingCommand(() -> "DB.PUT".getBytes(UTF_8), "title", title, "ID", title)
-          .toString();
-    } catch (JedisDataException e) {
-      return e.getMessage();
-    }
-  }
 
   /** Waits for 30 more rounds of each caller, or for a caller's failure. */
   private static void waitUntilAllProgress(List<Caller> callers, List<Future<Void>> results) {

@@ -1,5 +1,6 @@
 package dev.fencecache.cli.gateway;
 
+import java.util.stream.Stream;
 import static dev.fencecache.cli.ExternalPrograms.runProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,27 +26,18 @@ class GatewayTlsIT {
       String writer = secrets.readCredential(Permission.COMMIT);
       String url = "https://" + gateway.formatAddress(gateway.httpPort()) + "/v1/keys/a";
 
-      assertThat(commitValue(gateway, authority, reader)).startsWith("NOPERM");
-      assertThat(commitValue(gateway, authority, writer)).containsOnlyDigits();
+      String permit = runCommand(gateway, authority, writer, "DB.PERMIT");
+      String[] put = {"DB.PUT", "a", "row", "PERMIT", permit};
+      assertThat(runCommand(gateway, authority, reader, put)).startsWith("NOPERM");
+      assertThat(runCommand(gateway, authority, writer, put)).containsOnlyDigits();
       assertThat(runProgram("curl", "-sS", "--cacert", authority, url)).contains("NOAUTH");
       assertThat(runProgram("curl", "-sS", "--cacert", authority, "--oauth2-bearer", reader, url))
           .isEqualTo("row");
     }
   }
 
-  private static String commitValue(MemberConfig gateway, Path authority, String credential)
-      throws Exception {
-    return runProgram(
-        "env",
-        "REDISCLI_AUTH=" + credential,
-        "redis-cli",
-        "--tls",
-        "--cacert",
-        authority,
-        "-p",
-        gateway.respPort(),
-        "DB.PUT",
-        "a",
-        "row");
+  private static String runCommand(MemberConfig gateway, Path authority, String credential, String... command) throws Exception {
+    Stream<Object> program = Stream.of("env", "REDISCLI_AUTH=" + credential, "redis-cli", "--tls", "--cacert", authority, "-p", gateway.respPort());
+    return runProgram(Stream.concat(program, Stream.of(command)).toArray());
   }
 }

@@ -19,7 +19,6 @@ final class ReplyDroppingProxy implements AutoCloseable {
 
   private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private volatile String droppedVersion;
-  private volatile Socket lastCaller;
 
   ReplyDroppingProxy(int firstPort, int secondPort) throws IOException {
     Thread.startVirtualThread(() -> acceptConnections(firstPort, secondPort));
@@ -33,9 +32,6 @@ final class ReplyDroppingProxy implements AutoCloseable {
     return droppedVersion;
   }
 
-  void closeLastConnection() throws IOException {
-    lastCaller.close();
-  }
 
   @Override
   public void close() throws IOException {
@@ -46,7 +42,6 @@ final class ReplyDroppingProxy implements AutoCloseable {
     try {
       while (true) {
         Socket caller = listener.accept();
-        lastCaller = caller;
         var gateway =
             new Socket(
                 InetAddress.getLoopbackAddress(), droppedVersion == null ? firstPort : secondPort);

@@ -88,7 +88,7 @@ class SharedSessionIT {
 
         String rosterKey = GatewayRosterRow.KEY.toString();
         assertThatThrownBy(
-                () -> first.jedis().sendCommand(() -> "DB.DELETE".getBytes(UTF_8), rosterKey))
+                () -> GatewayWrites.deleteRow(first.jedis(), rosterKey))
             .hasMessageContaining("is reserved");
       }
       nodes.killNode(THIRD_ID);

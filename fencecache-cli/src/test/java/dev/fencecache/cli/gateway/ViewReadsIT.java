@@ -109,7 +109,7 @@ class ViewReadsIT {
         .isEqualTo(expected);
     assertThat(cluster.runCommand("get", "offer:1", "--json").assertSuccess())
         .contains(expected.replace("\"", "\\\""));
-    assertThatThrownBy(() -> resp.sendCommand(() -> "DB.PUT".getBytes(UTF_8), "offer:1", "{}"))
+    assertThatThrownBy(() -> GatewayWrites.putValue(resp, "offer:1", "{}"))
         .hasMessageStartingWith("REJECTED");
   }
 

@@ -1,5 +1,6 @@
 package dev.fencecache.cli.postgres;
 
+import dev.fencecache.cli.gateway.GatewayWrites;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -79,7 +80,7 @@ class IndirectWriteIT extends DatabaseFixture {
           javaWriter,
           key -> other.resumeSession(client.exportToken()).get(key).decode(Codec.UTF_8));
       assertViewsFollowEdits(
-          value -> writer.sendCommand(() -> "DB.PUT".getBytes(UTF_8), "item:1", value),
+          value -> GatewayWrites.putValue(writer, "item:1", value),
           reader::get);
 
       assertThat(Polling.waitUntil(Duration.ofSeconds(30), () -> isUnchangedListCached(client)))
@@ -132,7 +133,7 @@ class IndirectWriteIT extends DatabaseFixture {
         assertThat(client.get(pageKey).getValue()).asString(UTF_8).contains("new");
 
         assertThat(reader.mget(pageKey, variantKey)).doesNotContainNull();
-        writer.sendCommand(() -> "DB.DELETE".getBytes(UTF_8), "product:" + id);
+        GatewayWrites.deleteRow(writer, "product:" + id);
         assertThat(reader.mget(pageKey, variantKey)).containsOnlyNulls();
       }
     }
@@ -145,15 +146,15 @@ class IndirectWriteIT extends DatabaseFixture {
         String productKey = "product:" + id;
         String pageKey = "page:" + id;
         server.runSql("INSERT INTO product VALUES (" + id + ", 'inserted')");
-        writer.sendCommand(() -> "DB.PUT".getBytes(UTF_8), productKey, "{}");
+        GatewayWrites.putValue(writer, productKey, "{}");
         assertThat(reader.get(pageKey)).contains("inserted");
 
         server.runSql("UPDATE product SET title = 'same'");
-        writer.sendCommand(() -> "DB.PUT".getBytes(UTF_8), productKey, "{\"title\": \"same\"}");
+        GatewayWrites.putValue(writer, productKey, "{\"title\": \"same\"}");
         assertThat(reader.get(pageKey)).contains("same");
 
         server.runSql("DELETE FROM product");
-        writer.sendCommand(() -> "DB.DELETE".getBytes(UTF_8), productKey);
+        GatewayWrites.deleteRow(writer, productKey);
         assertThat(reader.get(pageKey)).isNull();
       }
     }

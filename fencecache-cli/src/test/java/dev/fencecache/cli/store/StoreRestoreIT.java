@@ -1,5 +1,6 @@
 package dev.fencecache.cli.store;
 
+import dev.fencecache.cli.gateway.GatewayWrites;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -87,7 +88,7 @@ class StoreRestoreIT {
   }
 
   private static long commitValue(Jedis connection, String key, String value) {
-    return (Long) connection.sendCommand(() -> "DB.PUT".getBytes(UTF_8), key, value);
+    return GatewayWrites.putValue(connection, key, value);
   }
 
   private static void copyDirectory(Path source, Path target) throws IOException {
