@@ -10,7 +10,6 @@ import dev.fencecache.gateway.Gateway;
 import dev.fencecache.gateway.GatewaySettings;
 import dev.fencecache.gateway.command.ClusterClient;
 import dev.fencecache.gateway.shared.GatewayIdentity;
-import dev.fencecache.gateway.shared.ResendIndexFile;
 import dev.fencecache.gateway.shared.SharedSession;
 import dev.fencecache.gateway.shared.SharedSessionClient;
 import dev.fencecache.launcher.config.GatewayConfig;
@@ -33,21 +32,17 @@ final class GatewayServer implements RoleServer {
 
   private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(10);
 
-  /** A failed event loop must not prevent the process from stopping. */
-  private static final Duration EXPORT_TIMEOUT = Duration.ofSeconds(2);
 
   private final NodeEnvironment environment;
   private final FenceCacheClient client;
   private final @Nullable SharedSession sharedSession;
   private final ClusterClient clusterClient;
   private final GatewaySettings settings;
-  private final ResendIndexFile resendIndexFile;
   private volatile @Nullable Gateway gateway;
   private boolean stopped;
 
   GatewayServer(NodeEnvironment environment) {
     this.environment = environment;
-    resendIndexFile = new ResendIndexFile(environment.dataDirectory(), InstantSource.system());
     MemberConfig member = environment.member();
     GatewayConfig config = environment.getConfig().gateway();
     TransportSettings transport = environment.deployment().createNodeTransportSettings(member.id());
@@ -90,7 +85,7 @@ final class GatewayServer implements RoleServer {
       if (!stopped) {
         gateway =
             new Gateway(
-                environment.runtime(), clusterClient, settings, resendIndexFile.takeEntries());
+                environment.runtime(), clusterClient, settings);
       }
     }
   }
@@ -111,11 +106,6 @@ final class GatewayServer implements RoleServer {
     stopped = true;
     if (gateway != null) {
       environment.waitUntilDrained(gateway::drain);
-      resendIndexFile.writeEntries(
-          CompletableFuture.supplyAsync(
-                  gateway::exportUnconfirmedWrites, environment.runtime()::execute)
-              .completeOnTimeout(List.of(), EXPORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-              .join());
     }
     if (sharedSession != null) {
       environment.waitUntilDrained(sharedSession::leaveRoster);
