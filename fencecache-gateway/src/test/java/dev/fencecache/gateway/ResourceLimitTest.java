@@ -211,7 +211,9 @@ class ResourceLimitTest {
   void leavesHttpChunksUndecodedWhileConnectionYields() {
     Caller uploader = gateway.openHttp();
     String request =
-        "PUT /v1/keys/a HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\nFencecache-Permit: " + client.drawPermit() + "\r\n\r\n"
+        "PUT /v1/keys/a HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\nFencecache-Permit: "
+            + client.drawPermit()
+            + "\r\n\r\n"
             + "1\r\nv\r\n".repeat(200_000)
             + "0\r\n\r\n";
 

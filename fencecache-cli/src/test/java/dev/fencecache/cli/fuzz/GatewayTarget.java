@@ -1,7 +1,5 @@
 package dev.fencecache.cli.fuzz;
 
-import dev.fencecache.core.data.Permit;
-import java.util.Collections;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +13,7 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
@@ -34,6 +33,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -57,25 +57,29 @@ record GatewayTarget(BiConsumer<ConnectionRegistry, Channel> initializer, List<S
         List.of(
             "*2\r\n$3\r\nGET\r\n$1\r\na\r\n*3\r\n$3\r\nSET\r\n$1\r\na\r\n$0\r\n\r\n*0\r\n*1\r\n$2000000\r\nx",
             "HELLO 3 AUTH default reader SETNAME n\r\nCLIENT SETINFO LIB-NAME x\r\nMGET a b\r\nDEL a\r\nQUIT\r\n",
-            "DB.PERMIT\nDB.PERMIT 2\nDB.PUT a 1 IFVERSION 0 PERMIT %1$s\nDB.COMMIT %1$s PUT a 1 IFVERSION 2 DELETE b TOKEN t\n".formatted(PERMIT.format()),
+            "DB.PERMIT\nDB.PERMIT 2\nDB.PUT a 1 IFVERSION 0 PERMIT %1$s\nDB.COMMIT %1$s PUT a 1 IFVERSION 2 DELETE b TOKEN t\n"
+                .formatted(PERMIT.format()),
             "MULTI\nDB.PUT a 1 IFVERSION 2\nDB.DELETE b\nEXEC\nMULTI\nEXISTS a\nECHO x\nEXEC\n",
             "DB.GET a MAXSTALE 10 TOKEN t PRIMARY\nDB.TOKEN\nMSET a 1 b 2\nCONFIG GET save\nSELECT 0\nINFO\n"));
   }
 
   static GatewayTarget createForHttp() {
-    String writes = "{\"writes\":[{\"put\":\"a\",\"value_base64\":\"MQ==\"},{\"delete\":\"b\",\"if_version\":1}]}";
+    String writes =
+        "{\"writes\":[{\"put\":\"a\",\"value_base64\":\"MQ==\"},{\"delete\":\"b\",\"if_version\":1}]}";
     String host = " HTTP/1.1\r\nHost: localhost:1\r\n";
     return new GatewayTarget(
-        (registry, channel) -> HttpConnection.initializeChannel(registry, channel, /* acceptsPlainWrites= */ true),
+        (registry, channel) ->
+            HttpConnection.initializeChannel(registry, channel, /* acceptsPlainWrites= */ true),
         List.of(
             "GET /v1/keys/a%2F?max_staleness_ms=5&primary=true"
                 + host
                 + "If-None-Match: W/\"1\"\r\nFencecache-Token: t\r\n\r\n",
-            "PUT /v1/keys/a"
-                + host
-                + "If-Match: \"1\"\r\nContent-Length: 1\r\n\r\nv",
+            "PUT /v1/keys/a" + host + "If-Match: \"1\"\r\nContent-Length: 1\r\n\r\nv",
             "POST /v1/permits?count=2" + host + "\r\n",
-            "POST /v1/commit" + host + "Fencecache-Permit: %s\r\nContent-Length: %s\r\n\r\n%s".formatted(PERMIT.format(), writes.length(), writes),
+            "POST /v1/commit"
+                + host
+                + "Fencecache-Permit: %s\r\nContent-Length: %s\r\n\r\n%s"
+                    .formatted(PERMIT.format(), writes.length(), writes),
             "PUT /v1/keys/a"
                 + host
                 + "Expect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nv\r\n0\r\n\r\n",

@@ -1,7 +1,5 @@
 package dev.fencecache.cli.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.fencecache.launcher.config.MemberConfig;
 import java.io.IOException;
 import java.net.URI;
@@ -66,7 +64,12 @@ interface CounterConnection extends AutoCloseable {
       sendRequest(
           "keys/" + key,
           HttpRequest.newBuilder()
-              .header("Fencecache-Permit", sendRequest("permits", HttpRequest.newBuilder().POST(HttpRequest.BodyPublishers.noBody())).body())
+              .header(
+                  "Fencecache-Permit",
+                  sendRequest(
+                          "permits",
+                          HttpRequest.newBuilder().POST(HttpRequest.BodyPublishers.noBody()))
+                      .body())
               .PUT(HttpRequest.BodyPublishers.ofString(Long.toString(counter))));
     }
 

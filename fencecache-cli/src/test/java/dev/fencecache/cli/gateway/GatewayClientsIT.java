@@ -1,6 +1,5 @@
 package dev.fencecache.cli.gateway;
 
-import io.lettuce.core.output.ValueOutput;
 import static dev.fencecache.cli.ExternalPrograms.runProgram;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,14 +11,11 @@ import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.process.Polling;
-import io.lettuce.core.ClientOptions;
-import io.lettuce.core.RedisCommandExecutionException;
-import io.lettuce.core.RedisCommandTimeoutException;
 import io.lettuce.core.RedisFuture;
-import io.lettuce.core.api.StatefulRedisConnection;
 import io.lettuce.core.codec.StringCodec;
 import io.lettuce.core.output.ArrayOutput;
 import io.lettuce.core.output.IntegerOutput;
+import io.lettuce.core.output.ValueOutput;
 import io.lettuce.core.protocol.CommandArgs;
 import io.lettuce.core.protocol.ProtocolKeyword;
 import java.io.IOException;
@@ -33,10 +29,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,7 +51,6 @@ class GatewayClientsIT {
   private static final Path SCRIPT_DIRECTORY = Path.of("src/test/redis-clients");
   private static final String PYTHON = System.getProperty("python", "/usr/bin/python3");
   private static final int OVERLOAD_READ_COUNT = 250;
-
 
   private static TestCluster cluster;
   private static MemberConfig first;
@@ -118,8 +110,9 @@ class GatewayClientsIT {
         (port, key) -> {
           String permit;
           try (var lost = new Jedis(HOST, port)) {
-permit = GatewayWrites.drawPermit(lost);
-            assertThatThrownBy(() -> lost.sendCommand(RawCommand.PUT, key, "edited", "PERMIT", permit))
+            permit = GatewayWrites.drawPermit(lost);
+            assertThatThrownBy(
+                    () -> lost.sendCommand(RawCommand.PUT, key, "edited", "PERMIT", permit))
                 .isInstanceOf(JedisConnectionException.class);
           }
           try (var jedis = new Jedis(HOST, port);
@@ -143,7 +136,8 @@ permit = GatewayWrites.drawPermit(lost);
           try (var client = io.lettuce.core.RedisClient.create("redis://" + HOST + ":" + port);
               var connection = client.connect()) {
             var commands = connection.sync();
-String permit = commands.dispatch(RawCommand.PERMIT, new ValueOutput<>(StringCodec.UTF8));
+            String permit =
+                commands.dispatch(RawCommand.PERMIT, new ValueOutput<>(StringCodec.UTF8));
             Long version =
                 commands.dispatch(
                     RawCommand.PUT,
@@ -185,8 +179,6 @@ String permit = commands.dispatch(RawCommand.PERMIT, new ValueOutput<>(StringCod
             runProgram("node", SCRIPT_DIRECTORY.resolve("scenario.js"), library, port, key));
   }
 
-
-
   @Test
   void servesRedisCliAndRefusesCacheAsideWrites() throws Exception {
     assertThat(runProgram("redis-cli", "-p", second.respPort(), "SET", "cli", "row"))
@@ -224,10 +216,19 @@ String permit = commands.dispatch(RawCommand.PERMIT, new ValueOutput<>(StringCod
   @Test
   void carriesTokenBetweenGatewaysWithCurl() throws Exception {
     String path = "/v1/keys/caf%C3%A9";
-    String permit = runProgram("curl", "-sSX", "POST", first.formatAddress(first.httpPort()) + "/v1/permits");
+    String permit =
+        runProgram("curl", "-sSX", "POST", first.formatAddress(first.httpPort()) + "/v1/permits");
     String headers =
         runProgram(
-            "curl", "-sSi", "-X", "PUT", "-H", "Fencecache-Permit: " + permit, "-d", "row", first.formatAddress(first.httpPort()) + path);
+            "curl",
+            "-sSi",
+            "-X",
+            "PUT",
+            "-H",
+            "Fencecache-Permit: " + permit,
+            "-d",
+            "row",
+            first.formatAddress(first.httpPort()) + path);
     String tokenHeader =
         headers
             .lines()
@@ -259,7 +260,8 @@ String permit = commands.dispatch(RawCommand.PERMIT, new ValueOutput<>(StringCod
           CompletableFuture.runAsync(
               () -> {
                 while (true) {
-                  GatewayWrites.putValue(jedis, "counter", Long.toString(acknowledgedCount.get() + 1));
+                  GatewayWrites.putValue(
+                      jedis, "counter", Long.toString(acknowledgedCount.get() + 1));
                   acknowledgedCount.incrementAndGet();
                 }
               });
@@ -286,9 +288,6 @@ String permit = commands.dispatch(RawCommand.PERMIT, new ValueOutput<>(StringCod
     }
     waitUntilPrimaryHasCapacity();
   }
-
-
-
 
   private static void waitUntilPrimaryHasCapacity() throws InterruptedException {
     // The read capacity refills in 100 ms, and a refusal's retry delay is at most a second.

@@ -1,6 +1,5 @@
 package dev.fencecache.cli.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.cli.TestCluster;
@@ -9,10 +8,7 @@ import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.process.Polling;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -25,12 +21,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import redis.clients.jedis.exceptions.JedisDataException;
 import redis.clients.jedis.exceptions.JedisException;
 
 /**
@@ -83,10 +77,6 @@ class GatewayFaultIT {
       }
     }
   }
-
-
-
-
 
   /** Waits for 30 more rounds of each caller, or for a caller's failure. */
   private static void waitUntilAllProgress(List<Caller> callers, List<Future<Void>> results) {

@@ -1,6 +1,5 @@
 package dev.fencecache.cli.gateway;
 
-import java.util.stream.Stream;
 import static dev.fencecache.cli.ExternalPrograms.runProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.Secrets;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,8 +36,18 @@ class GatewayTlsIT {
     }
   }
 
-  private static String runCommand(MemberConfig gateway, Path authority, String credential, String... command) throws Exception {
-    Stream<Object> program = Stream.of("env", "REDISCLI_AUTH=" + credential, "redis-cli", "--tls", "--cacert", authority, "-p", gateway.respPort());
+  private static String runCommand(
+      MemberConfig gateway, Path authority, String credential, String... command) throws Exception {
+    Stream<Object> program =
+        Stream.of(
+            "env",
+            "REDISCLI_AUTH=" + credential,
+            "redis-cli",
+            "--tls",
+            "--cacert",
+            authority,
+            "-p",
+            gateway.respPort());
     return runProgram(Stream.concat(program, Stream.of(command)).toArray());
   }
 }

@@ -32,7 +32,6 @@ final class ReplyDroppingProxy implements AutoCloseable {
     return droppedVersion;
   }
 
-
   @Override
   public void close() throws IOException {
     listener.close();

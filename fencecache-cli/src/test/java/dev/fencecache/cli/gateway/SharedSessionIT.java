@@ -1,6 +1,5 @@
 package dev.fencecache.cli.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -87,8 +86,7 @@ class SharedSessionIT {
         }
 
         String rosterKey = GatewayRosterRow.KEY.toString();
-        assertThatThrownBy(
-                () -> GatewayWrites.deleteRow(first.jedis(), rosterKey))
+        assertThatThrownBy(() -> GatewayWrites.deleteRow(first.jedis(), rosterKey))
             .hasMessageContaining("is reserved");
       }
       nodes.killNode(THIRD_ID);

@@ -1,9 +1,9 @@
 package dev.fencecache.cli.postgres;
 
-import dev.fencecache.cli.gateway.GatewayWrites;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.cli.gateway.GatewayWrites;
 import dev.fencecache.client.Codec;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.core.runtime.Permission;
@@ -79,9 +79,7 @@ class IndirectWriteIT extends DatabaseFixture {
       assertViewsFollowEdits(
           javaWriter,
           key -> other.resumeSession(client.exportToken()).get(key).decode(Codec.UTF_8));
-      assertViewsFollowEdits(
-          value -> GatewayWrites.putValue(writer, "item:1", value),
-          reader::get);
+      assertViewsFollowEdits(value -> GatewayWrites.putValue(writer, "item:1", value), reader::get);
 
       assertThat(Polling.waitUntil(Duration.ofSeconds(30), () -> isUnchangedListCached(client)))
           .isTrue();

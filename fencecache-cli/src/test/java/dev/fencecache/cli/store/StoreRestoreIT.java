@@ -1,11 +1,11 @@
 package dev.fencecache.cli.store;
 
-import dev.fencecache.cli.gateway.GatewayWrites;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.cli.TestCluster;
+import dev.fencecache.cli.gateway.GatewayWrites;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;

@@ -16,10 +16,6 @@ import dev.fencecache.launcher.config.GatewayConfig;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.transport.TransportSettings;
 import java.time.Duration;
-import java.time.InstantSource;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +27,6 @@ final class GatewayServer implements RoleServer {
   private static final Duration MAX_LISTEN_DELAY = Duration.ofSeconds(10);
 
   private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(10);
-
 
   private final NodeEnvironment environment;
   private final FenceCacheClient client;
@@ -83,9 +78,7 @@ final class GatewayServer implements RoleServer {
     waitUntilReady();
     synchronized (this) {
       if (!stopped) {
-        gateway =
-            new Gateway(
-                environment.runtime(), clusterClient, settings);
+        gateway = new Gateway(environment.runtime(), clusterClient, settings);
       }
     }
   }

@@ -104,7 +104,11 @@ public final class CommitOperation extends Operation {
       TransactionRequest transaction,
       CommitOptions options,
       ResultCallback<Receipt> callback) {
-    super(scheduler, session, context.getClock().readNanos() - options.queuedNanos(), /* timeoutNanos= */ 0);
+    super(
+        scheduler,
+        session,
+        context.getClock().readNanos() - options.queuedNanos(),
+        /* timeoutNanos= */ 0);
     this.context = context;
     this.router = router;
     this.cacheUpdater = cacheUpdater;
