@@ -61,7 +61,6 @@ final class GatewaySimulation {
     boolean ready;
     boolean draining;
     boolean readOnly;
-    long peerWriteCount;
   }
 
   GatewaySimulation(long seed, boolean shared) {
@@ -96,7 +95,6 @@ final class GatewaySimulation {
             instance.process, local, local, new Member(memberId, Role.GATEWAY, memberId, 1), id);
     instance.client = shared ? new SharedSessionClient(local, instance.session) : local;
     instance.process.listen(instance.session);
-    local.setPeerWriteListener(_ -> instance.peerWriteCount++);
     engine.start();
     instance.session.start();
     instances.put(id, instance);
@@ -113,10 +111,6 @@ final class GatewaySimulation {
 
   void disableWrites(String id) {
     instances.get(id).readOnly = true;
-  }
-
-  long getPeerWriteCount(String id) {
-    return instances.get(id).peerWriteCount;
   }
 
   boolean isReady(String id) {

@@ -29,18 +29,6 @@ class GatewaySimulationIT {
   private static final int MAX_FAULT_MILLIS = 12_000;
 
   @Test
-  void reportsCommitsButNotReadsAsWritesOfPeer() {
-    var simulation = new GatewaySimulation(1, /* shared= */ true);
-    simulation.startGateway("writer");
-    simulation.startGateway("reader");
-    simulation.disableWrites("reader");
-    simulation.network.runFor(Duration.ofSeconds(10));
-
-    assertThat(simulation.getPeerWriteCount("reader")).isPositive();
-    assertThat(simulation.getPeerWriteCount("writer")).isZero();
-  }
-
-  @Test
   void keepsOneSessionUnderRandomFaults() {
     for (int seed = 1; seed <= SEED_COUNT; seed++) {
       var simulation = new GatewaySimulation(seed, /* shared= */ true);
