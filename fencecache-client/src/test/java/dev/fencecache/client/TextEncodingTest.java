@@ -16,7 +16,6 @@ class TextEncodingTest {
         .isThrownBy(() -> Transaction.builder().delete(text))
         .withMessageStartingWith("key has an unpaired surrogate");
     assertThatIllegalArgumentException().isThrownBy(() -> Codec.UTF_8.encode(text));
-    assertThatIllegalArgumentException().isThrownBy(() -> Transaction.builder().requestId(text));
   }
 
   @Test

@@ -2,11 +2,13 @@ package dev.fencecache.cli.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.fencecache.cli.TestCluster;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.ReadOptions;
 import dev.fencecache.client.Transaction;
+import dev.fencecache.client.exception.PermitExpiredException;
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.MembershipRow;
 import dev.fencecache.core.codec.MembershipCodec;
@@ -30,19 +32,23 @@ import org.junit.jupiter.api.io.TempDir;
 
 class BackupIT {
   private static final String[] SMALL_CLUSTER = {"--replicas=1", "--relays=1", "--caches=1"};
-  private static final Transaction FIRST_WRITE =
-      Transaction.builder().requestId("first").put("key", "first".getBytes(UTF_8)).build();
 
   @TempDir static Path directory;
   private static TestCluster cluster;
   private static Path backupFile;
+  private static Transaction firstWrite;
 
   @BeforeAll
   static void takeBackup() {
     cluster = TestCluster.start(directory.resolve("cluster"), SMALL_CLUSTER);
     cluster.runCommand("config", "publish").assertSuccess();
     try (FenceCacheClient client = connectClient(cluster)) {
-      client.commit(FIRST_WRITE);
+      firstWrite =
+          Transaction.builder()
+              .permit(client.drawPermit())
+              .put("key", "first".getBytes(UTF_8))
+              .build();
+      client.commit(firstWrite);
       client.commitValue("key", "saved".getBytes(UTF_8));
       for (int index = 0; index < 3; index++) {
         client.commitValue("large:" + index, new byte[Limits.MAX_VALUE_BYTES]);
@@ -154,7 +160,11 @@ class BackupIT {
   }
 
   private static void assertHasSavedData(FenceCacheClient client) {
-    client.commit(FIRST_WRITE);
+    // The repeat gets its first outcome, for as long as that is retained.
+    assertThat(catchThrowable(() -> client.commit(firstWrite)))
+        .satisfiesAnyOf(
+            error -> assertThat(error).isNull(),
+            error -> assertThat(error).isInstanceOf(PermitExpiredException.class));
     assertThat(client.get("key").getValue()).asString(UTF_8).isEqualTo("saved");
     assertThat(client.get("large:2").getValue()).hasSize(Limits.MAX_VALUE_BYTES);
   }

@@ -33,7 +33,7 @@ class Format1ClusterIT {
   private static final long LAST_VERSION = 114;
 
   @Test
-  void keepsEveryRowVersionRequestIdSettingAndToken(@TempDir Path parent) throws IOException {
+  void keepsEveryRowVersionSettingAndToken(@TempDir Path parent) throws IOException {
     Path directory = extractArchive(parent.resolve("cluster"));
     try (var reservation = PortReservation.reserve(PORT_COUNT);
         var cluster = new TestCluster(directory)) {
@@ -48,11 +48,7 @@ class Format1ClusterIT {
         Session session =
             client.resumeSession(Files.readString(directory.resolve("session-token")));
         assertHasRows(session);
-        session.commit(
-            Transaction.builder()
-                .requestId("in-snapshot")
-                .put("retried", "first".getBytes(UTF_8))
-                .build());
+
         assertThat(session.get("retried").getValue()).asString(UTF_8).isEqualTo("second");
         session.commit(
             Transaction.builder().putIfVersion("last", new byte[1], LAST_VERSION).build());

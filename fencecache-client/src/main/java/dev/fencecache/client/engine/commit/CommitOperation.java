@@ -219,7 +219,7 @@ public final class CommitOperation extends Operation {
         error instanceof UnavailableException || error instanceof FreshnessUnprovenException;
     if (unresolvedAttemptCount > 0) {
       order.raiseEpoch(Objects.requireNonNull(orderEntry));
-    } else if (!unavailable || !transaction.callerChosenId()) {
+    } else if (!unavailable || transaction.kind() == RequestKind.GENERATED) {
       callback.onFailure(error);
       return;
     }
