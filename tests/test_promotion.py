@@ -2,6 +2,7 @@ import contextlib
 import shutil
 import time
 from collections.abc import Iterator
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -9,6 +10,7 @@ import psycopg
 import pytest
 import redis
 from harness import Cluster, Database, expect_failure
+from harness.gateway import put_value
 from harness.endpoint import Endpoint
 
 TABLE_SQL = "CREATE TABLE product (id int PRIMARY KEY, title text); INSERT INTO product VALUES (1, 'Lamp')"
@@ -137,7 +139,7 @@ def test_endpoint_that_moves_for_one_origin_gives_no_stale_read(
     cluster.run_command("stop", "primary-1")
     copy.run_program("pg_ctl", "promote")
     endpoint.target = copy
-    retry_command(cluster, "DB.PUT", "product:1", '{"title": "Desk"}', "ID", "edit")
+    retry_put(cluster, "product:1", '{"title": "Desk"}')
     cluster.run_command("stop", "primary-2")
 
     endpoint.target = database
@@ -154,7 +156,7 @@ def test_endpoint_target_that_lacks_commit_is_not_confirmed(
     cluster.start_nodes("--postgres-url", endpoint.url, "--postgres-writer-endpoint")
     cluster.run_command("stop", "primary-2")
     copy_files(database, copy, "--write-recovery-conf")
-    retry_command(cluster, "DB.PUT", "product:1", '{"title": "Desk"}', "ID", "edit")
+    retry_put(cluster, "product:1", '{"title": "Desk"}')
     cluster.stop_nodes()
     database.stop_server()
     try:
@@ -175,7 +177,7 @@ def test_rebuilt_candidate_that_lacks_commit_is_not_confirmed(
     cluster.run_command("stop", "replica-1")
     backup = Database(directory / "backup")
     copy_files(database, backup, "--write-recovery-conf")
-    retry_command(cluster, "DB.PUT", "product:1", '{"title": "Desk"}', "ID", "edit")
+    retry_put(cluster, "product:1", '{"title": "Desk"}')
     cluster.stop_nodes()
     copy.stop_server()
     shutil.rmtree(copy.directory)
@@ -208,7 +210,7 @@ def test_reverted_server_gives_no_stale_read(
     for role in ["primary_group", "relay", "cache", "gateway"]:
         for node in cluster.list_nodes(role):
             cluster.run_command("start", node["id"])
-    retry_command(cluster, "DB.PUT", "product:1", '{"title": "Desk"}', "ID", "edit")
+    retry_put(cluster, "product:1", '{"title": "Desk"}')
     if not is_clock_ahead:
         database.stop_server()
     try:
@@ -227,14 +229,22 @@ def start_with_candidate(database: Database, copy: Database, cluster: Cluster) -
     install_table(database, cluster)
     start_copy(database, copy, "--write-recovery-conf")
     cluster.start_nodes("--postgres-url", database.url, "--postgres-replica-url", copy.url)
-    retry_command(cluster, "DB.PUT", "product:2", "{}", "ID", "insert")
+    retry_put(cluster, "product:2", "{}")
+
+
+def retry_put(cluster: Cluster, key: str, value: str) -> None:
+    retry_call(cluster, lambda connection: put_value(connection, key, value))
 
 
 def retry_command(cluster: Cluster, *arguments: str) -> Any:
+    return retry_call(cluster, lambda connection: connection.execute_command(*arguments))
+
+
+def retry_call(cluster: Cluster, call: Callable[[redis.Redis], Any]) -> Any:
     deadline = time.monotonic() + 120
     while True:
         try:
-            return cluster.connect_gateway().execute_command(*arguments)
+            return call(cluster.connect_gateway())
         except redis.RedisError:
             if time.monotonic() > deadline:
                 raise

@@ -119,12 +119,16 @@ class ClientActor(Actor):
                 first = self.random.choice(self.resendable_commits[first_index:])
                 is_recent = time.monotonic() - first.start < self.cluster.max_resend_age_s
                 if is_recent and (len(first.writes) == 1 or connection.interface != "http"):
-                    return Call(writes=first.writes, transaction_id=first.transaction_id)
+                    return Call(writes=first.writes, transaction_id=first.transaction_id, permit=first.permit)
             call = self.create_commit(max_write_count, self.versions)
-            call.sends_request_id = self.random.random() < 0.7
-            if call.sends_request_id:
+            is_conditional = len(call.writes) == 1 and call.writes[0].expected_version
+            if (is_conditional or connection.interface == "java") and self.random.random() < 0.3:
+                return call
+            with suppress(OSError):
+                call.permit = connection.draw_permit()
+            if call.permit:
                 self.resendable_commits.append(call)
-            return call
+                return call
         # MGET takes neither options nor a token.
         is_resp = connection.interface == "resp"
         call = self.create_read(self.choose_keys(1 if is_resp and connection.token else key_count))

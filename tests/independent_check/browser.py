@@ -68,7 +68,9 @@ def load_page(url: str, directory: Path, reports: Reports) -> dict[str, str]:
 
 def check_browser_protection(directory: Path) -> bool:
     # The polls of a shared session's roster would count in reads_total.
-    cluster = Cluster(directory, {"gateway": {"shared_session": False}})
+    # In commit mode a page needs no permit, so only the checks under test stop its writes.
+    settings = {"shared_session": False, "redis_write_modes": {"gateway-1": "commit"}}
+    cluster = Cluster(directory, {"gateway": settings})
     try:
         cluster.start_nodes("--caches=1", "--replicas=0")
         gateway = cluster.nodes["gateway-1"]

@@ -20,6 +20,8 @@ JAVA_ERROR_CODES = {
     "FreshnessUnprovenException": "UNAVAILABLE",
     "HistoryChangedException": "HISTORYCHANGED",
     "OverloadedException": "OVERLOADED",
+    "PermitExpiredException": "EXPIRED",
+    "SupersededException": "SUPERSEDED",
     "UnavailableException": "UNAVAILABLE",
     "VersionConflictException": "CONFLICT",
 }
@@ -92,6 +94,10 @@ class Connection(ABC):
         return self.token or ""
 
     @abstractmethod
+    def draw_permit(self) -> str | None:
+        """Returns None after an error reply."""
+
+    @abstractmethod
     def encode_call(self, call: Call) -> str: ...
 
     @abstractmethod
@@ -113,6 +119,11 @@ class JavaConnection(Connection):
             raise RuntimeError(f"request={request} failed with reply={reply}")
         return reply
 
+    def draw_permit(self) -> str | None:
+        self.socket.sendall(b"PERMIT\n")
+        reply = self.read_line()
+        return None if reply.startswith("!") else reply
+
     def use_default_session(self) -> None:
         self.execute_request("USE_DEFAULT_SESSION")
         self.shared_session = self.process
@@ -130,7 +141,7 @@ class JavaConnection(Connection):
         elif call.keys:
             words = ["READ", "PRIMARY" if call.primary else call.max_staleness_ms, *call.keys]
         else:
-            words = ["COMMIT", call.transaction_id if call.sends_request_id else None]
+            words = ["COMMIT", call.permit]
             for write in call.writes:
                 value = write.body and encode_value(write.key, write.body)
                 words += [write.key, value, write.expected_version]
@@ -163,6 +174,11 @@ class RespConnection(Connection):
         if (reply := self.read_reply()) != "+OK":
             raise RuntimeError(f"AUTH failed with reply={reply}")
 
+    def draw_permit(self) -> str | None:
+        self.socket.sendall(b"DB.PERMIT\r\n")
+        reply = self.read_reply()
+        return reply.decode() if isinstance(reply, bytes) else None
+
     def export_token(self) -> str | None:
         self.socket.sendall(b"DB.TOKEN\r\n")
         reply = self.read_reply()
@@ -174,21 +190,12 @@ class RespConnection(Connection):
 
     def encode_call(self, call: Call) -> str:
         if call.is_sync:
-            commands = [["DB.SYNC"]]
+            command = ["DB.SYNC"]
         elif call.keys:
-            commands = [self.create_read_command(call)]
+            command = self.create_read_command(call)
         else:
-            commands = [self.create_write_command(write) for write in call.writes]
-            if call.sends_request_id:
-                commands[0] += ["ID", call.transaction_id]
-            if self.token:
-                commands[0] += ["TOKEN", self.token]
-            if len(commands) > 1:
-                commands = [["MULTI"], *commands, ["EXEC"]]
-        return "".join(
-            f"*{len(command)}\r\n" + "".join(f"${len(word)}\r\n{word}\r\n" for word in command)
-            for command in commands
-        )
+            command = self.create_commit_command(call) + (["TOKEN", self.token] if self.token else [])
+        return f"*{len(command)}\r\n" + "".join(f"${len(word)}\r\n{word}\r\n" for word in command)
 
     def create_read_command(self, call: Call) -> list[str]:
         if len(call.keys) > 1:
@@ -201,13 +208,16 @@ class RespConnection(Connection):
         return ["DB.GET" if options or call.index % 2 else "GET", call.keys[0], *options]
 
     @staticmethod
-    def create_write_command(write: Write) -> list[str]:
-        options = (
-            [] if write.expected_version is None else ["IFVERSION", str(write.expected_version)]
-        )
-        if write.body is None:
-            return ["DB.DELETE", write.key, *options]
-        return ["DB.PUT", write.key, encode_value(write.key, write.body), *options]
+    def create_commit_command(call: Call) -> list[str]:
+        words = []
+        for write in call.writes:
+            value = write.body and encode_value(write.key, write.body)
+            words += ["PUT", write.key, value] if value else ["DELETE", write.key]
+            if write.expected_version is not None:
+                words += ["IFVERSION", str(write.expected_version)]
+        if call.permit and len(call.writes) > 1:
+            return ["DB.COMMIT", call.permit, *words]
+        return [f"DB.{words[0]}", *words[1:], *(["PERMIT", call.permit] if call.permit else [])]
 
     def read_reply(self) -> Any:
         line = self.read_line()
@@ -223,8 +233,7 @@ class RespConnection(Connection):
         return line
 
     def receive_reply(self, call: Call) -> None:
-        reply_count = len(call.writes) + 2 if len(call.writes) > 1 else 1
-        reply = [self.read_reply() for _ in range(reply_count)][-1]
+        reply = self.read_reply()
         elements = reply if isinstance(reply, list) else [reply]
         if isinstance(reply, RespError):
             call.error, _, call.message = reply.partition(" ")
@@ -245,10 +254,13 @@ class HttpConnection(Connection):
     def present_credential(self, credential: str) -> None:
         self.credential = credential
 
+    def draw_permit(self) -> str | None:
+        self.socket.sendall(self.encode_request("POST /v1/permits", {}, "").encode())
+        status, _, content = self.read_response()
+        return content.decode() if status == 200 else None
+
     def encode_call(self, call: Call) -> str:
-        headers: dict[str, object] = {"Host": HOST}
-        if self.credential:
-            headers["Authorization"] = f"Bearer {self.credential}"
+        headers: dict[str, object] = {}
         if self.token:
             headers["Fencecache-Token"] = self.token
         body = ""
@@ -259,8 +271,8 @@ class HttpConnection(Connection):
             target = f"{'DELETE' if write.body is None else 'PUT'} /v1/keys/{write.key}"
             if write.body is not None:
                 body = encode_value(write.key, write.body)
-            if call.sends_request_id:
-                headers["Idempotency-Key"] = call.transaction_id
+            if call.permit:
+                headers["Fencecache-Permit"] = call.permit
             if write.expected_version == 0:
                 headers["If-None-Match"] = "*"
             elif write.expected_version:
@@ -273,20 +285,29 @@ class HttpConnection(Connection):
             target += "?primary=true"
         elif call.max_staleness_ms is not None:
             target += f"?max_staleness_ms={call.max_staleness_ms}"
-        headers["Content-Length"] = len(body)
+        return self.encode_request(target, headers, body)
+
+    def encode_request(self, target: str, headers: dict[str, object], body: str) -> str:
+        headers = headers | {"Host": HOST, "Content-Length": len(body)}
+        if self.credential:
+            headers["Authorization"] = f"Bearer {self.credential}"
         header_lines = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
         return f"{target} HTTP/1.1\r\n{header_lines}\r\n{body}"
 
-    def receive_reply(self, call: Call) -> None:
+    def read_response(self) -> tuple[int, http.client.HTTPMessage, bytes]:
         status = int(self.read_line().split(" ")[1])
         headers = http.client.parse_headers(self.reader)
         if status != 204 and "Content-Length" not in headers and headers["Connection"] == "close":
             content = self.reader.read()
         else:
             content = self.read_bytes(int(headers.get("Content-Length", 0)))
-        # The ETag of a view with references is a hash.
+        return status, headers, content
+
+    def receive_reply(self, call: Call) -> None:
+        status, headers, content = self.read_response()
+        # Earlier releases send only the ETag, which for a view with references is a hash.
         is_expanded = any(key.startswith("page:") for key in call.keys)
-        version = 0 if is_expanded else int(headers.get("ETag", "0").strip('"'))
+        version = 0 if is_expanded else int(headers.get("Fencecache-Version", headers.get("ETag", "0")).strip('"'))
         if self.token is not None:
             self.token = headers.get("Fencecache-Token", self.token)
         if status >= 400 and (error := json.loads(content))["error"] != "NOROW":

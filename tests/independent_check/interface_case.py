@@ -28,6 +28,9 @@ class RespClient(RespConnection):
         self.socket.sendall(b"*%d\r\n" % len(arguments) + b"".join(bulk_strings))
         return self.read_reply()
 
+    def execute_write(self, *words: str | bytes) -> Any:
+        return self.execute_command(*words, "PERMIT", self.execute_command("DB.PERMIT"))
+
 
 def create_value(key: str, body: str) -> bytes:
     return encode_value(key, body).encode()
@@ -82,7 +85,7 @@ class InterfaceCase(unittest.TestCase):
         return Response(response.status, response.headers, response.read())
 
     def commit_body(self, key: str, body: str) -> int:
-        return int(self.resp.execute_command("DB.PUT", key, create_value(key, body)))
+        return int(self.resp.execute_write("DB.PUT", key, create_value(key, body)))
 
     def assert_body(self, key: str, expected_body: str | None) -> None:
         """Reads from the primary."""

@@ -25,7 +25,7 @@ class CommonChecks(InterfaceCase):
         self.assert_http_error(self.request_http("GET", path, credential=""), 401, "^NOAUTH")
         self.assertEqual(self.request_http("GET", path, credential="monitoring").status, 401)
         self.assertEqual(self.request_http("PUT", path, value, credential="read").status, 403)
-        self.assert_resp_error(self.resp.execute_command("DB.DELETE", "__fencecache:members"), ".")
+        self.assert_resp_error(self.resp.execute_write("DB.DELETE", "__fencecache:members"), "^REJECTED")
         self.assert_body(self.key, None)
 
     def test_admin_port_shows_only_health_without_its_credential(self) -> None:
@@ -89,15 +89,15 @@ class CommonChecks(InterfaceCase):
     def test_invalid_token_fails_only_its_own_request(self) -> None:
         self.commit_body(self.key, "v1")
         for token in [b"forged", self.resp.execute_command("DB.TOKEN")[:-4]]:
-            for command in ["DB.GET", "DB.DELETE"]:
-                reply = self.resp.execute_command(command, self.key, "TOKEN", token)
-                self.assert_resp_error(reply, "^BADTOKEN")
+            self.assert_resp_error(self.resp.execute_command("DB.GET", self.key, "TOKEN", token), "^BADTOKEN")
+            self.assert_resp_error(self.resp.execute_write("DB.DELETE", self.key, "TOKEN", token), "^BADTOKEN")
         self.assert_body(self.key, "v1")
 
-    def test_request_id_cannot_commit_other_writes(self) -> None:
+    def test_permit_cannot_commit_other_writes(self) -> None:
         execute = self.resp.execute_command
-        execute("DB.PUT", self.key, create_value(self.key, "v1"), "ID", self.key)
-        self.assert_resp_error(execute("DB.DELETE", self.key, "ID", self.key), "^REJECTED")
+        permit = execute("DB.PERMIT")
+        execute("DB.PUT", self.key, create_value(self.key, "v1"), "PERMIT", permit)
+        self.assert_resp_error(execute("DB.DELETE", self.key, "PERMIT", permit), "^REJECTED")
         self.assert_body(self.key, "v1")
 
     def test_http_caches_must_revalidate(self) -> None:
@@ -134,7 +134,8 @@ class StoreChecks(CommonChecks):
     def test_any_bytes_up_to_the_limits_are_stored_unchanged(self) -> None:
         key = bytes(range(256)) * 4
         for value in [b"", key * (MAX_VALUE_BYTES // len(key))]:
-            self.assertEqual(self.request_http("PUT", format_path(key), value).status, 204)
+            headers = {"Fencecache-Permit": self.request_http("POST", "/v1/permits").body.decode()}
+            self.assertEqual(self.request_http("PUT", format_path(key), value, headers).status, 204)
             self.assertEqual(self.open_resp(COMMIT_MODE_GATEWAY).execute_command("GET", key), value)
 
 
@@ -170,7 +171,7 @@ class PostgresChecks(CommonChecks):
             (["DB.PUT", "document:1", "edited"], b"edited"),
             (["DB.DELETE", "document:1"], b"deleted"),
         ]:
-            version = self.resp.execute_command(*command)
+            version = self.resp.execute_write(*command)
             for client in (self.resp, other):
                 reply = client.execute_command("DB.GET", "document:1")
                 self.assertEqual(reply[:2], [expected, version])
@@ -179,7 +180,7 @@ class PostgresChecks(CommonChecks):
         self.commit_body(self.key, "v1")
         for key in [self.key.replace(":", ":0"), self.key + " OR true", self.key + "\0"]:
             self.assertIsNone(self.resp.execute_command("GET", key))
-            self.assert_resp_error(self.resp.execute_command("DB.DELETE", key), "^REJECTED")
+            self.assert_resp_error(self.resp.execute_write("DB.DELETE", key), "^REJECTED")
         self.assert_body(self.key, "v1")
 
     def test_key_of_no_installed_table_is_an_error_and_not_absent(self) -> None:

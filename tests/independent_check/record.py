@@ -38,7 +38,7 @@ class Call:
     primary: bool = False
     writes: list[Write] = field(default_factory=list)
     transaction_id: str = ""
-    sends_request_id: bool = True
+    permit: str | None = None
     is_sync: bool = False
 
     interface: str = ""

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from .record import Call, HistoryChange
 
 # Errors that promise that the attempt changed nothing.
-REFUSALS = {"OVERLOADED", "UNAVAILABLE", "CONFLICT", "HISTORYCHANGED", "ROLLED_BACK"}
+REFUSALS = {"OVERLOADED", "UNAVAILABLE", "CONFLICT", "SUPERSEDED", "EXPIRED", "HISTORYCHANGED", "ROLLED_BACK"}
 
 
 class Floor(NamedTuple):

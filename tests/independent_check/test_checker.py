@@ -182,7 +182,7 @@ class CheckerTest(unittest.TestCase):
         self.assert_violations("conflict_is_real")
 
     def test_resent_request_id_repeats_conflict(self) -> None:
-        fields = {"writes": [Write(KEY, "next", 0)], "error": "CONFLICT", "sends_request_id": True}
+        fields = {"writes": [Write(KEY, "next", 0)], "error": "CONFLICT", "permit": "p"}
         self.add_commit(11, "next", None, **fields)
         self.add_commit(12, None, 3)
         self.add_commit(13, "next", None, **fields)
