@@ -1,13 +1,10 @@
 package dev.fencecache.postgres;
 
-import dev.fencecache.postgres.failover.DataDirectory;
-import dev.fencecache.postgres.failover.Exclusion;
+import dev.fencecache.postgres.failover.AsynchronousStandbys;
+import dev.fencecache.postgres.failover.FailoverMode;
 import dev.fencecache.postgres.failover.Instance;
-import dev.fencecache.postgres.failover.PrimaryConfirmation;
+import dev.fencecache.postgres.failover.Problem;
 import dev.fencecache.postgres.failover.ServerStatus;
-import dev.fencecache.postgres.failover.StandbyCounter;
-import dev.fencecache.postgres.failover.StandbyRecords;
-import dev.fencecache.postgres.failover.UnlistedStandby;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
@@ -17,10 +14,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Verifies what the promises need from a PostgreSQL deployment. It changes nothing. */
 public final class DeploymentCheck {
@@ -36,13 +31,7 @@ public final class DeploymentCheck {
              current_setting('autovacuum')::boolean AS has_autovacuum,
              current_setting('hot_standby_feedback')::boolean AS has_feedback,
              quote_ident(current_user) AS role_name,
-             pg_has_role('pg_read_all_stats', 'USAGE')
-               OR current_setting('max_wal_senders') = '0' AS sees_acknowledgements,
-             EXISTS (SELECT FROM pg_stat_wal_receiver) AS is_streaming,
-             (SELECT count(*) FROM pg_stat_replication r
-               WHERE application_name NOT IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal')
-                 AND pid NOT IN (SELECT pid FROM pg_stat_activity WHERE datid IS NOT NULL)
-             ) AS standby_count
+             pg_has_role('pg_read_all_stats', 'USAGE') AS sees_replication
       """);
   private static final String GROWTH_QUERY =
       """
@@ -65,30 +54,23 @@ public final class DeploymentCheck {
   public record Finding(Severity severity, String message) {}
 
   private final List<Finding> findings = new ArrayList<>();
-  private final Set<String> listedStandbyStartTimes = new HashSet<>();
-  private final StandbyCounter standbyCounter = new StandbyCounter();
   private final boolean hasWriterEndpoint;
-  private long connectedStandbyCount;
+  private final @Nullable AsynchronousStandbys asynchronousStandbys;
 
-  private DeploymentCheck(boolean hasWriterEndpoint) {
+  /** The standbys that stream from a listed server, less the listed ones that stream. */
+  private long unlistedCount;
+
+  /** Creates a check of a deployment with these values of the {@code postgres} settings. */
+  public DeploymentCheck(
+      boolean hasWriterEndpoint, @Nullable AsynchronousStandbys asynchronousStandbys) {
     this.hasWriterEndpoint = hasWriterEndpoint;
+    this.asynchronousStandbys = asynchronousStandbys;
   }
 
-  /**
-   * Checks the primary, its standbys and the tables.
-   *
-   * @param tableNames empty for every installed table and view
-   */
+  /** Like {@link #runChecks}, with the default settings. */
   public static List<Finding> checkDeployment(
       JdbcUrl primaryUrl, List<Instance> standbys, List<String> tableNames) {
-    return new DeploymentCheck(/* hasWriterEndpoint= */ false)
-        .runChecks(primaryUrl, standbys, tableNames);
-  }
-
-  /** Like {@link #checkDeployment}, for a primary of the kind {@code WRITER_ENDPOINT}. */
-  public static List<Finding> checkWriterEndpoint(
-      JdbcUrl primaryUrl, List<Instance> standbys, List<String> tableNames) {
-    return new DeploymentCheck(/* hasWriterEndpoint= */ true)
+    return new DeploymentCheck(/* hasWriterEndpoint= */ false, null)
         .runChecks(primaryUrl, standbys, tableNames);
   }
 
@@ -118,13 +100,19 @@ public final class DeploymentCheck {
     }
   }
 
-  private List<Finding> runChecks(
+  /**
+   * Checks the primary, its standbys and the tables. Call it once.
+   *
+   * @param tableNames empty for every installed table and view
+   */
+  public List<Finding> runChecks(
       JdbcUrl primaryUrl, List<Instance> standbys, List<String> tableNames) {
     try (Connection connection = primaryUrl.openConnection(SOCKET_TIMEOUT)) {
-      if (ServerStatus.fetch(connection).isStandby()) {
+      ServerStatus status = ServerStatus.fetch(connection);
+      if (status.isStandby()) {
         addFinding(Severity.ERROR, "primary=" + primaryUrl + " is a standby");
       } else {
-        standbyCounter.addServer(connection, primaryUrl);
+        unlistedCount = status.standbyCount();
         checkPrimary(connection, standbys, tableNames);
       }
     } catch (SQLException e) {
@@ -143,19 +131,10 @@ public final class DeploymentCheck {
     report.warnings().forEach(message -> addFinding(Severity.WARNING, message));
     report.errors().forEach(message -> addFinding(Severity.ERROR, message));
     if (catalog.isInstalled()) {
-      if (PrimaryConfirmation.isNeeded(connection)) {
-        addFinding(
-            Severity.ERROR,
-            "the primary was promoted and refuses writes; " + PrimaryConfirmation.REMEDY);
+      if (InstanceStatus.needsConfirmation(connection)) {
+        addFinding(Severity.ERROR, Problem.UNCONFIRMED.getDescription());
       }
       checkGrowth(Sql.queryRow(connection, GROWTH_QUERY));
-      for (Exclusion exclusion : Exclusion.loadAll(connection)) {
-        addFinding(
-            Severity.WARNING,
-            "node_id=%s is excluded: it must not be promoted before this warning is gone"
-                .formatted(exclusion.nodeId()));
-      }
-      checkUnlistedStandbys(connection);
     } else if (tableNames.isEmpty()) {
       addFinding(Severity.ERROR, "no table is installed; run \"fencecache postgres install\"");
     }
@@ -167,82 +146,37 @@ public final class DeploymentCheck {
       addFinding(
           Severity.WARNING, "autovacuum=off: the space of deleted outbox rows is not reused");
     }
-    connectedStandbyCount = server.getLong("standby_count");
     standbys.forEach(standby -> checkStandby(standby, server.getString("database")));
-    if (!server.isTrue("sees_acknowledgements")) {
-      addFinding(
-          hasWriterEndpoint ? Severity.WARNING : Severity.ERROR,
-          ("the role lacks pg_read_all_stats: a standby without a slot would stop %s. Have an administrator"
-                  + " run GRANT pg_read_all_stats TO %s")
-              .formatted(hasWriterEndpoint ? "commits" : "reads", server.getString("role_name")));
-    }
-    if (catalog.isInstalled()
-        && connectedStandbyCount > 0
-        && !Sql.queryRow(connection, "SELECT fencecache.has_ddl_trigger()")
-            .isTrue("has_ddl_trigger")) {
+    unlistedCount = Math.max(0, unlistedCount);
+    boolean hasStandbys = !standbys.isEmpty() || unlistedCount > 0;
+    if (hasStandbys && !server.isTrue("sees_replication")) {
       addFinding(
           Severity.WARNING,
-          "the event trigger fencecache_check_ddl, which only a superuser can create, is missing or disabled:"
-              + " a promoted standby accepts DDL before it is confirmed");
+          ("the role lacks pg_read_all_stats, so origins cannot verify a standby's confirmations or"
+                  + " tell it from a backup. Have an administrator run GRANT pg_read_all_stats TO %s")
+              .formatted(server.getString("role_name")));
     }
-    if (hasWriterEndpoint) {
-      addFinding(
-          Severity.OK,
-          "writer endpoint: the platform must move it for all hosts at once, and its replication decides"
-              + " whether a failover can lose commits in plain SQL");
-    } else {
-      checkFailover(connection, standbys);
+    if (catalog.isInstalled()) {
+      checkFailoverMode(FailoverMode.load(connection), hasStandbys || hasWriterEndpoint);
     }
-  }
-
-  private void checkFailover(Connection connection, List<Instance> standbys) throws SQLException {
-    long unlistedCount =
-        Math.max(
-            standbyCounter.countUnlistedStandbys(),
-            connectedStandbyCount - listedStandbyStartTimes.size());
     findings.add(
         DurabilityCheck.checkDurability(
             connection,
             standbys.stream().filter(Instance::isPromotable).count() + unlistedCount,
-            standbys.size() + unlistedCount));
-    if (unlistedCount > 0) {
-      addFinding(
-          Severity.ERROR,
-          ("standby_count=%d standbys are streaming, but only %d of them are given as replica URLs;"
-                  + " reads would stop once another disconnects. Give each with --postgres-replica-url or"
-                  + " --unpromotable-replica-url")
-              .formatted(
-                  listedStandbyStartTimes.size() + unlistedCount, listedStandbyStartTimes.size()));
-    }
+            standbys.size() + unlistedCount,
+            asynchronousStandbys));
   }
 
-  private void checkUnlistedStandbys(Connection connection) throws SQLException {
-    StandbyRecords records = StandbyRecords.load(connection);
-    Stream.concat(
-            records.unpromotableNames().stream(),
-            records.standbys().stream()
-                .filter(UnlistedStandby::isExcluded)
-                .map(UnlistedStandby::id))
-        .distinct()
-        .forEach(
-            id ->
-                addFinding(
-                    Severity.WARNING,
-                    "the unlisted standby=" + id + " is excluded: it must not be promoted"));
-    for (UnlistedStandby standby : records.listCandidates()) {
-      if (hasWriterEndpoint && standby.isConnected()) {
-        continue;
-      }
+  private void checkFailoverMode(@Nullable FailoverMode mode, boolean isRequired) {
+    if (mode == FailoverMode.FENCED) {
       addFinding(
-          standby.isConnected() || hasWriterEndpoint ? Severity.WARNING : Severity.ERROR,
-          "standby=%1$s %2$s, until \"fencecache postgres exclude %1$s\""
-              .formatted(
-                  standby.id(),
-                  standby.isConnected()
-                      ? "is an unlisted failover candidate: reads will stop when its connection ends"
-                      : "may have been promoted: "
-                          + (hasWriterEndpoint ? "commits" : "reads")
-                          + " are stopped"));
+          Severity.OK,
+          "failover=fenced: the failover tool must stop the old primary before it promotes");
+    } else if (mode == FailoverMode.MANUAL) {
+      addFinding(
+          Severity.OK, "failover=manual: a promoted server refuses writes until confirm_primary()");
+    } else if (isRequired) {
+      addFinding(Severity.ERROR, Problem.FAILOVER_MODE_MISSING.getDescription());
     }
   }
 
@@ -280,27 +214,15 @@ public final class DeploymentCheck {
             label + " accepts writes: it is the primary or has been promoted");
         return;
       }
-      standbyCounter.addServer(connection, standby.url());
-      connectedStandbyCount += server.getLong("standby_count");
-      if (!server.isTrue("is_streaming")) {
-        addFinding(Severity.WARNING, label + " is not streaming");
+      unlistedCount += status.standbyCount();
+      if (status.isStreaming()) {
+        unlistedCount--;
+        addFinding(Severity.OK, label + " is streaming");
       } else {
-        listedStandbyStartTimes.add(status.startTime());
-        addFinding(
-            Severity.OK,
-            label
-                + " is streaming"
-                + (standby.isPromotable() ? " and is watched for promotion" : ""));
+        addFinding(Severity.WARNING, label + " is not streaming");
       }
       if (standby.isPromotable() && !server.isTrue("has_fsync")) {
         addFinding(Severity.ERROR, label + FSYNC_PROBLEM);
-      }
-      if (standby.isPromotable() && DataDirectory.find(connection) == null) {
-        addFinding(
-            Severity.WARNING,
-            label
-                + " has a data directory that this user and host cannot read; unless its origin can,"
-                + " reads stop while it is down, until \"fencecache postgres exclude\"");
       }
       if (!server.isTrue("has_feedback")) {
         addFinding(
@@ -308,9 +230,7 @@ public final class DeploymentCheck {
             label + " has hot_standby_feedback=off: reads that it cancels go to the primary");
       }
     } catch (SQLException e) {
-      addFinding(
-          standby.isPromotable() ? Severity.ERROR : Severity.WARNING,
-          label + " is unreachable: " + Sql.describeFailure(e));
+      addFinding(Severity.WARNING, label + " is unreachable: " + Sql.describeFailure(e));
     }
   }
 

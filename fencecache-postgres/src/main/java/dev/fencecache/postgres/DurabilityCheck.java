@@ -2,14 +2,17 @@ package dev.fencecache.postgres;
 
 import dev.fencecache.postgres.DeploymentCheck.Finding;
 import dev.fencecache.postgres.DeploymentCheck.Severity;
+import dev.fencecache.postgres.failover.AsynchronousStandbys;
+import dev.fencecache.postgres.failover.Problem;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Reports whether a failover can lose commits in plain SQL, which wait for no candidate. */
+/** Reports whether a failover can lose acknowledged commits. */
 final class DurabilityCheck {
   /** Without this prefix, {@code synchronous_standby_names} requires one confirmation. */
   private static final Pattern CONFIRMATION_COUNT =
@@ -34,19 +37,18 @@ final class DurabilityCheck {
   /**
    * Checks the settings of the primary.
    *
-   * @param candidateCount how many of the {@code standbyCount} standbys can be promoted
+   * @param promotableCount how many of the {@code standbyCount} standbys can be promoted
    */
-  static Finding checkDurability(Connection primary, long candidateCount, long standbyCount)
+  static Finding checkDurability(
+      Connection primary,
+      long promotableCount,
+      long standbyCount,
+      @Nullable AsynchronousStandbys asynchronousStandbys)
       throws SQLException {
     Row row = Sql.queryRow(primary, QUERY);
     String standbyNames = row.getString("standby_names");
     if (standbyNames.isBlank()) {
-      return candidateCount == 0
-          ? new Finding(
-              Severity.OK, "no standby is a failover candidate, so no promotion can lose commits")
-          : new Finding(
-              Severity.WARNING,
-              "synchronous_standby_names is empty: a failover can lose acknowledged commits in plain SQL");
+      return checkAsynchronousReplication(promotableCount, asynchronousStandbys);
     }
     String label = "synchronous_standby_names=" + Sql.quoteLiteral(standbyNames);
     Matcher matcher = CONFIRMATION_COUNT.matcher(standbyNames);
@@ -61,7 +63,7 @@ final class DurabilityCheck {
     if (confirmationCount < receiverCount) {
       return new Finding(
           Severity.WARNING,
-          ("%s waits for %d of %d receivers: in plain SQL, a failover can lose acknowledged commits unless it"
+          ("%s waits for %d of %d receivers: a failover can lose acknowledged commits unless it"
                   + " promotes a standby that confirmed them all%s")
               .formatted(label, confirmationCount, receiverCount, sqlWarning));
     }
@@ -70,5 +72,18 @@ final class DurabilityCheck {
         : new Finding(
             Severity.WARNING,
             label + ": a failover loses no commit that fencecache acknowledged" + sqlWarning);
+  }
+
+  private static Finding checkAsynchronousReplication(
+      long promotableCount, @Nullable AsynchronousStandbys choice) {
+    if (promotableCount == 0 || choice == AsynchronousStandbys.NEVER_PROMOTED) {
+      return new Finding(
+          Severity.OK, "no asynchronous standby is promoted, so no failover loses commits");
+    }
+    return new Finding(
+        Severity.WARNING,
+        choice == null
+            ? Problem.ASYNCHRONOUS_STANDBY.getDescription()
+            : "synchronous_standby_names is empty: a failover can lose acknowledged commits");
   }
 }

@@ -20,7 +20,8 @@ import dev.fencecache.core.message.Message;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
-import dev.fencecache.postgres.failover.PromotionGuard;
+import dev.fencecache.postgres.failover.InstanceMonitor;
+import dev.fencecache.postgres.failover.ProblemReporter;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -45,7 +46,8 @@ final class FallbackDatabase implements ManagedDatabase, ConnectionHandler {
 
   private final NodeContext context;
   private final PostgresSettings settings;
-  private final PromotionGuard guard;
+  private final InstanceMonitor monitor;
+  private final ProblemReporter reporter;
   private final Function<String, Member> originsByNodeId;
   private Runnable stateListener = () -> {};
 
@@ -67,14 +69,17 @@ final class FallbackDatabase implements ManagedDatabase, ConnectionHandler {
   FallbackDatabase(
       NodeContext context,
       PostgresSettings settings,
-      PromotionGuard guard,
+      InstanceMonitor monitor,
+      ProblemReporter reporter,
       Function<String, Member> originsByNodeId) {
     this.context = context;
     this.settings = settings;
-    this.guard = guard;
+    this.monitor = monitor;
+    this.reporter = reporter;
     this.originsByNodeId = originsByNodeId;
     this.database =
-        new PostgresDatabase(context, settings, guard, settings.instances().getFirst().nodeId());
+        new PostgresDatabase(
+            context, settings, monitor, reporter, settings.instances().getFirst().nodeId());
   }
 
   @Override
@@ -95,7 +100,7 @@ final class FallbackDatabase implements ManagedDatabase, ConnectionHandler {
     String primaryId = link.getMember().id();
     if (message instanceof ControlMessage.ProbeReply(long _, LogPosition head, _, _, _)) {
       passiveState = new DatabaseState(Mode.FOLLOWER, head.historyId(), head.position(), primaryId);
-    } else if (guard.isReachable(primaryId)) {
+    } else if (monitor.getObservations().findStatus(primaryId) != null) {
       return;
     }
     // A server that is down is left to its own origin.
@@ -180,7 +185,7 @@ final class FallbackDatabase implements ManagedDatabase, ConnectionHandler {
   }
 
   private void probePrimaryOrigin() {
-    String primaryId = guard.findPrimaryId();
+    String primaryId = monitor.getObservations().findPrimaryId();
     if (primaryId == null) {
       return;
     }
@@ -216,7 +221,7 @@ final class FallbackDatabase implements ManagedDatabase, ConnectionHandler {
     PostgresDatabase previous = database;
     previous.stopPolling();
     context.schedule(CLOSE_DELAY.toNanos(), previous::close);
-    database = new PostgresDatabase(context, settings, guard, primaryId);
+    database = new PostgresDatabase(context, settings, monitor, reporter, primaryId);
     isActive = false;
   }
 }

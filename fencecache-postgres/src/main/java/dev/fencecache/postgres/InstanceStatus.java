@@ -1,22 +1,18 @@
 package dev.fencecache.postgres;
 
 import dev.fencecache.core.data.LogPosition;
-import dev.fencecache.postgres.failover.PrimaryConfirmation;
-import dev.fencecache.postgres.failover.ServerStatus;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The role and progress of an origin's own instance.
  *
- * @param timeline the result of {@link ServerStatus#getWritableTimeline}
  * @param head the last batch that the instance shows
- * @param unconfirmedServer the server, if it has been promoted and not confirmed as the primary
+ * @param needsConfirmation whether it has been promoted and its triggers refuse writes
  */
-record InstanceStatus(long timeline, LogPosition head, @Nullable ServerStatus unconfirmedServer) {
+record InstanceStatus(boolean isStandby, LogPosition head, boolean needsConfirmation) {
   private static final String QUERY =
       Sql.wrapInTransaction(
           """
@@ -38,13 +34,13 @@ record InstanceStatus(long timeline, LogPosition head, @Nullable ServerStatus un
       catalogCache.reloadCatalog(connection);
     }
     var head = new LogPosition(row.getLong("history_id"), row.getLong("position"));
-    if (row.isTrue("is_standby")) {
-      return new InstanceStatus(0, head, null);
-    }
-    ServerStatus server = ServerStatus.fetch(connection);
-    return new InstanceStatus(
-        server.getWritableTimeline(),
-        head,
-        PrimaryConfirmation.isNeeded(connection) ? server : null);
+    boolean isStandby = row.isTrue("is_standby");
+    return new InstanceStatus(isStandby, head, !isStandby && needsConfirmation(connection));
+  }
+
+  /** Requires a writable server. */
+  static boolean needsConfirmation(Connection connection) throws SQLException {
+    return Sql.queryRow(connection, Sql.wrapInTransaction("SELECT fencecache.needs_confirmation()"))
+        .isTrue("needs_confirmation");
   }
 }

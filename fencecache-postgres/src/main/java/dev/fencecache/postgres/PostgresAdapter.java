@@ -2,58 +2,44 @@ package dev.fencecache.postgres;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.database.Database;
-import dev.fencecache.core.message.OriginMessage.ExclusionReply;
-import dev.fencecache.core.message.OriginMessage.ExclusionRequest;
-import dev.fencecache.core.message.OriginMessage.StandbyStatusReply;
-import dev.fencecache.core.message.OriginMessage.StandbyStatusRequest;
-import dev.fencecache.core.runtime.ConnectionHandler;
-import dev.fencecache.core.runtime.MessageRouter;
+import dev.fencecache.core.runtime.ClockReading;
 import dev.fencecache.core.runtime.NodeContext;
-import dev.fencecache.postgres.failover.FailoverState;
-import dev.fencecache.postgres.failover.Instance;
-import dev.fencecache.postgres.failover.PromotionGuard;
-import java.util.List;
+import dev.fencecache.postgres.failover.InstanceMonitor;
+import dev.fencecache.postgres.failover.Observation;
+import dev.fencecache.postgres.failover.Observations;
+import dev.fencecache.postgres.failover.ProblemReporter;
+import java.time.Duration;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Connects one origin to PostgreSQL. Confined to the event loop, except for {@link #close}. */
 public final class PostgresAdapter implements AutoCloseable {
-  private final PromotionGuard guard;
+  private static final Duration FIRST_REPLAY_TIMEOUT = Duration.ofSeconds(10);
+
+  private final NodeContext context;
+  private final ClockReading createdAt;
+  private final InstanceMonitor monitor;
   private final ManagedDatabase database;
 
   /**
    * Creates the adapter of this node's instance, or of the fallback origin if the node has none.
    *
    * @param originsByNodeId returns the origin of each instance
-   * @param origins returns all origins, the fallback origin included
    */
   public PostgresAdapter(
-      NodeContext context,
-      PostgresSettings settings,
-      Function<String, Member> originsByNodeId,
-      Supplier<List<Member>> origins,
-      FailoverState.Store stateStore) {
+      NodeContext context, PostgresSettings settings, Function<String, Member> originsByNodeId) {
+    this.context = context;
+    createdAt = ClockReading.of(context.getClock());
+    monitor = new InstanceMonitor(context, settings.instances());
+    var reporter = new ProblemReporter(context);
     String nodeId = context.getNodeId();
-    guard = new PromotionGuard(context, settings.instances(), originsByNodeId, origins, stateStore);
     database =
         settings.instances().stream().anyMatch(instance -> instance.nodeId().equals(nodeId))
-            ? new PostgresDatabase(context, settings, guard, nodeId)
-            : new FallbackDatabase(
-                context,
-                settings.withConfigurationCheck(settings.configurationCheck().withFallbackOrigin()),
-                guard,
-                originsByNodeId);
-    for (Instance instance : settings.instances()) {
-      if (instance.isPromotable()) {
-        context
-            .getMetrics()
-            .registerGauge("postgres_failover_candidate", () -> 1, "name", instance.nodeId());
-      }
-    }
+            ? new PostgresDatabase(context, settings, monitor, reporter, nodeId)
+            : new FallbackDatabase(context, settings, monitor, reporter, originsByNodeId);
   }
 
   public void start() {
-    guard.start();
+    monitor.start();
     database.start();
   }
 
@@ -61,30 +47,23 @@ public final class PostgresAdapter implements AutoCloseable {
     return database;
   }
 
-  /** Returns whether this node's instance is down or lags, and is excluded or unpromotable. */
+  /**
+   * Returns whether the cluster can start without this node's instance. That is so while another is
+   * the primary, and this one is down or has had {@link #FIRST_REPLAY_TIMEOUT} to replay a round.
+   */
   public boolean isOptionalForStartup() {
-    return guard.isOwnInstanceOptionalForStartup();
-  }
-
-  /** Returns a handler that also answers other origins' requests about failovers. */
-  public ConnectionHandler wrapHandler(ConnectionHandler origin) {
-    return new MessageRouter(
-        StandbyStatusRequest.class,
-        (connection, request) ->
-            guard.readOwnStandbyTimeline(
-                timeline -> connection.send(new StandbyStatusReply(request.callId(), timeline))),
-        new MessageRouter(
-            ExclusionRequest.class,
-            (connection, request) ->
-                connection.send(
-                    new ExclusionReply(
-                        request.callId(), guard.isServerOutdated((ExclusionRequest) request))),
-            origin));
+    Observations observations = monitor.getObservations();
+    Observation own = observations.findObservation(context.getNodeId());
+    return observations.hasOtherPrimary(context.getNodeId())
+        && (own instanceof Observation.Failure
+            || (own instanceof Observation.Reply reply
+                && reply.status().isStandby()
+                && createdAt.isOlderThan(FIRST_REPLAY_TIMEOUT, context.getClock())));
   }
 
   @Override
   public void close() {
     database.close();
-    guard.close();
+    monitor.close();
   }
 }

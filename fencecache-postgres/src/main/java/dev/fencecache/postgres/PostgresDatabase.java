@@ -1,5 +1,6 @@
 package dev.fencecache.postgres;
 
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
@@ -14,32 +15,39 @@ import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.core.outbox.Outbox;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Timer;
-import dev.fencecache.postgres.failover.Exclusion;
+import dev.fencecache.postgres.BatchLog.Page;
+import dev.fencecache.postgres.failover.DecisionQueue;
+import dev.fencecache.postgres.failover.FailoverMachine;
+import dev.fencecache.postgres.failover.FailoverMachine.Decision;
+import dev.fencecache.postgres.failover.FailoverMachine.State;
 import dev.fencecache.postgres.failover.Instance;
-import dev.fencecache.postgres.failover.PrimaryConfirmation;
-import dev.fencecache.postgres.failover.PromotionGuard;
-import dev.fencecache.postgres.failover.WalPosition;
-import dev.fencecache.postgres.jdbc.JdbcUrl;
+import dev.fencecache.postgres.failover.InstanceMonitor;
+import dev.fencecache.postgres.failover.Observation;
+import dev.fencecache.postgres.failover.Observations;
+import dev.fencecache.postgres.failover.PrimaryStatus;
+import dev.fencecache.postgres.failover.Problem;
+import dev.fencecache.postgres.failover.ProblemReporter;
+import dev.fencecache.postgres.failover.ReplicationBarrier;
+import dev.fencecache.postgres.failover.ReplicationTracker;
+import dev.fencecache.postgres.failover.ServerStatus;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The database contract on one PostgreSQL instance. Its mode follows the instance:
- *
- * <ul>
- *   <li>{@code REPLICA} while the instance is a standby;
- *   <li>{@code PRIMARY} while it is writable and its {@link Sequencer} rounds succeed;
- *   <li>{@code UNAVAILABLE} after a failure, or once another instance has been promoted.
- * </ul>
+ * The database contract on one PostgreSQL instance. Its mode follows the state of its {@link
+ * FailoverMachine}: {@code REPLICA} for a standby, {@code PRIMARY} for the primary, and otherwise
+ * {@code UNAVAILABLE}.
  *
  * <p>Confined to the event loop, except for {@link #close}.
  */
@@ -50,48 +58,42 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private static final Duration IDLE_ROUND_INTERVAL = Duration.ofMillis(20);
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
-  private static final Duration STANDBY_POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration OUTBOX_RETENTION = Duration.ofSeconds(75);
   private static final long MAX_OUTBOX_BYTES = 128L * 1024 * 1024;
 
-  /**
-   * Without a verification of this age, a commit is also verified before it runs, so that its
-   * caller gets a refusal instead of an unknown outcome. No promise depends on this value.
-   */
-  private static final Duration MAX_VERIFICATION_AGE = Duration.ofSeconds(1);
+  private static final byte[] RESERVED_PREFIX =
+      Membership.RESERVED_PREFIX.getBytes(StandardCharsets.UTF_8);
+
+  /** A standby that has answered neither its origin nor the monitor for this long is given up. */
+  private static final Duration MAX_STANDBY_SILENCE = Duration.ofSeconds(3);
 
   private final NodeContext context;
   private final PostgresSettings settings;
-  private final String instanceId;
-  private final JdbcUrl url;
-  private final Instance.Kind kind;
+  private final Instance instance;
+  private final InstanceMonitor monitor;
+  private final Observations observations;
+  private final ProblemReporter reporter;
+  private final InstanceMonitor.Listener monitorListener = this::handleObservation;
+  private final FailoverMachine machine;
+  private final DecisionQueue decisions;
+  private final ReplicationTracker replication;
   private final SqlExecutor executor;
   private final CatalogCache catalogCache = new CatalogCache();
   private final Sequencer sequencer;
-  private final PromotionGuard guard;
-  private final PrimaryConfirmation confirmation;
   private final RowReader reader;
   private final CommitQueue commitQueue;
+
+  /** For the member list and the roster, which commits that wait for a standby must not delay. */
+  private final CommitQueue reservedCommitQueue;
+
   private final LogCleaner cleaner;
   private final TableMonitor tableMonitor;
   private LogPosition head = new LogPosition(LogPosition.NO_HISTORY, 0);
-
-  /** The timeline on which the instance accepts writes; 0 if it is not known to accept any. */
-  private long timeline;
-
   private List<Timer> timers = List.of();
-  private final List<Callback<LogPosition>> unsentVerifications = new ArrayList<>();
-  private final List<Callback<LogPosition>> unsentReplicationChecks = new ArrayList<>();
-
-  /** As of the last round, so it follows every commit that is in the log. */
-  private WalPosition walPosition = WalPosition.NONE;
-
-  private long confirmationMicros;
-  private boolean hasReplicationFailed;
-  private long verifiedUntilNanos;
+  private long pollStartNanos;
+  private long standbyCount;
   private boolean isPolling;
   private boolean hasLoggedReplayWait;
-  private @Nullable String loggedProblem;
 
   /**
    * Creates the database of one instance.
@@ -99,38 +101,39 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
    * @param instanceId the id of the instance's own origin, which need not be this node
    */
   PostgresDatabase(
-      NodeContext context, PostgresSettings settings, PromotionGuard guard, String instanceId) {
+      NodeContext context,
+      PostgresSettings settings,
+      InstanceMonitor monitor,
+      ProblemReporter reporter,
+      String instanceId) {
     super(context, settings.readsPerSecond(), OUTBOX_RETENTION);
     this.context = context;
     this.settings = settings;
-    this.guard = guard;
-    this.verifiedUntilNanos = context.getClock().readNanos();
-    this.instanceId = instanceId;
-    url = settings.getInstance(instanceId).url();
-    kind = settings.getInstance(instanceId).kind();
-    executor = new SqlExecutor(url, SOCKET_TIMEOUT, context);
-    sequencer =
-        new Sequencer(
-            context,
-            executor,
-            instanceId,
-            settings,
-            () -> guard.getCandidateSnapshot(instanceId),
-            new RoundListener());
-    confirmation =
-        new PrimaryConfirmation(context, guard, settings.getInstance(instanceId), executor);
+    this.monitor = monitor;
+    this.reporter = reporter;
+    instance = settings.getInstance(instanceId);
+    observations = monitor.getObservations();
+    machine =
+        new FailoverMachine(
+            instance, observations, settings.asynchronousStandbys(), context.getClock());
+    decisions = new DecisionQueue(context.getClock(), monitor::pollInstances);
+    replication = new ReplicationTracker(context.getClock(), this::startBarrier);
+    executor = new SqlExecutor(instance.url(), SOCKET_TIMEOUT, context);
+    sequencer = new Sequencer(context, executor, new RoundListener());
     reader = new RowReader(context, executor, sequencer, catalogCache);
     commitQueue = new CommitQueue(context, executor, catalogCache, settings.requestRetention());
+    reservedCommitQueue =
+        new CommitQueue(context, executor, catalogCache, settings.requestRetention());
     tableMonitor = new TableMonitor(context, executor);
     cleaner = new LogCleaner(executor, catalogCache, settings);
   }
 
   @Override
   public void start() {
+    monitor.addListener(monitorListener);
     timers =
         List.of(
             context.scheduleRepeating(POLL_INTERVAL.toNanos(), this::pollInstance),
-            context.scheduleRepeating(STANDBY_POLL_INTERVAL.toNanos(), this::pollStandbys),
             context.scheduleRepeating(MAINTENANCE_INTERVAL.toNanos(), this::runMaintenance),
             context.scheduleRepeating(settings.cleanupInterval().toNanos(), this::startCleanup));
     pollInstance();
@@ -139,11 +142,14 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   /** Ends the periodic work and the reuse of connections. The calls in flight still complete. */
   void stopPolling() {
     timers.forEach(Timer::cancel);
+    timers = List.of();
+    reporter.setProblems(Map.of());
     executor.stopPooling();
   }
 
   @Override
   public void close() {
+    monitor.removeListener(monitorListener);
     executor.close();
   }
 
@@ -164,24 +170,25 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     if (!checkPrimary(callback)) {
       return;
     }
+    if (transaction.writes().stream().allMatch(write -> write.key().startsWith(RESERVED_PREFIX))) {
+      commitReservedRows(transaction, callback);
+      return;
+    }
     Callback<Receipt> resultCallback =
         Callback.of(
             receipt -> acknowledgeCommit(receipt, callback),
             error -> rejectCommit(error, callback));
     var commit = new PendingCommit(transaction, resultCallback, sequencer, context.getClock());
-    Runnable enqueueAction = () -> commitQueue.addCommit(commit);
-    if (hasReplicationFailed || guard.hasUnreachableCandidate(instanceId)) {
-      verifyReplication(Callback.of(_ -> enqueueAction.run(), callback::onFailure));
-    } else if (context.getClock().readNanos() - verifiedUntilNanos < 0) {
-      enqueueAction.run();
-    } else {
-      verifyPrimary(Callback.of(_ -> enqueueAction.run(), callback::onFailure));
-    }
+    awaitDecision(this::decideNewCommit, () -> commitQueue.addCommit(commit), callback::onFailure);
   }
 
   @Override
   public void probe(Callback<LogPosition> callback) {
-    awaitRound(() -> verifyPrimary(callback), callback);
+    awaitRound(
+        () ->
+            awaitDecision(
+                machine::decideProbe, () -> callback.onSuccess(head), callback::onFailure),
+        callback);
   }
 
   @Override
@@ -193,9 +200,19 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
 
   @Override
   public void read(List<Key> keys, Callback<List<@Nullable Answer>> callback) {
-    if (checkAvailable(callback) && chargeReads(keys.size(), callback)) {
-      reader.readRows(keys, isPrimary(), callback);
+    if (!checkAvailable(callback) || !chargeReads(keys.size(), callback)) {
+      return;
     }
+    reader.readRows(
+        keys,
+        isPrimary(),
+        isPrimary()
+            ? Callback.of(
+                answers ->
+                    replication.awaitAnswers(
+                        keys, answers, callback::onSuccess, createFailureHandler(callback)),
+                callback::onFailure)
+            : callback);
   }
 
   @Override
@@ -239,238 +256,247 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
 
   private void awaitRound(Runnable nextAction, Callback<?> callback) {
     if (checkPrimary(callback)) {
-      sequencer.awaitSequencing(
-          () -> false,
-          nextAction,
-          detail -> callback.onFailure(createError(ErrorCode.UNAVAILABLE, detail)));
+      sequencer.awaitSequencing(() -> false, nextAction, createFailureHandler(callback));
     }
   }
 
-  /** A commit gets a receipt only once no candidate's promotion can lose it. */
-  private void acknowledgeCommit(Receipt receipt, Callback<Receipt> callback) {
-    verifyReplication(
+  private Consumer<String> createFailureHandler(Callback<?> callback) {
+    return detail -> callback.onFailure(createError(ErrorCode.UNAVAILABLE, detail));
+  }
+
+  /** Runs {@code nextAction} if {@code rule} finds that this server is the primary. */
+  private void awaitDecision(
+      LongFunction<Decision> rule, Runnable nextAction, Consumer<RequestError> failureHandler) {
+    decisions.awaitDecision(
+        rule,
+        decision -> {
+          if (decision.state() == State.PRIMARY) {
+            nextAction.run();
+          } else {
+            failureHandler.accept(createError(ErrorCode.UNAVAILABLE, decision.describeProblem()));
+          }
+        });
+    monitor.renewEndpointLease();
+  }
+
+  private Decision decideNewCommit(long calledAtNanos) {
+    PrimaryStatus primary = machine.findPrimaryStatus();
+    return replication.isStalled()
+        ? Decision.ofRefusal(Problem.REPLICATION_STALLED, "instance=" + instance.url())
+        : machine.decideCommit(calledAtNanos, primary != null && primary.hasSynchronousStandbys());
+  }
+
+  /** The cluster repairs these rows after a failover, so they do not depend on a standby. */
+  private void commitReservedRows(TransactionRequest transaction, Callback<Receipt> callback) {
+    Callback<Receipt> unknownOutcome = createUnknownOutcomeCallback(callback);
+    Callback<Receipt> resultCallback =
         Callback.of(
-            _ -> callback.onSuccess(receipt),
-            error ->
-                callback.onFailure(
-                    createError(
-                        ErrorCode.INDETERMINATE,
-                        "the commit ran, but a failover can lose it: " + error.detail()))));
+            receipt ->
+                replication.awaitPosition(
+                    new LogPosition(receipt.historyId(), receipt.position()),
+                    () ->
+                        awaitDecision(
+                            machine::decideProbe,
+                            () -> callback.onSuccess(receipt),
+                            unknownOutcome::onFailure),
+                    createFailureHandler(unknownOutcome)),
+            callback::onFailure);
+    reservedCommitQueue.addCommit(
+        new PendingCommit(transaction, resultCallback, sequencer, context.getClock()));
+  }
+
+  private void acknowledgeCommit(Receipt receipt, Callback<Receipt> callback) {
+    awaitDurability(() -> callback.onSuccess(receipt), createUnknownOutcomeCallback(callback));
+  }
+
+  private Callback<Receipt> createUnknownOutcomeCallback(Callback<Receipt> callback) {
+    return Callback.of(
+        callback::onSuccess,
+        error ->
+            callback.onFailure(
+                createError(
+                    ErrorCode.INDETERMINATE,
+                    "the commit ran, but a failover can lose it: " + error.detail())));
   }
 
   /**
-   * A conflict or a constraint violation is a read of rows, which a promotion can outdate. It is
-   * also the stored outcome of the request id, which a promotion must not lose.
+   * A refusal that depends on rows is a read, which a promotion can outdate. It can also be the
+   * stored outcome of the request id, which a promotion must not lose.
    */
   private void rejectCommit(RequestError error, Callback<Receipt> callback) {
-    if (error.code() == ErrorCode.CONFLICT || error.code() == ErrorCode.INVALID_REQUEST) {
-      awaitRound(
-          () -> verifyReplication(Callback.of(_ -> callback.onFailure(error), callback::onFailure)),
-          callback);
-    } else {
-      callback.onFailure(error);
+    switch (error.code()) {
+      case CONFLICT, INVALID_REQUEST, SUPERSEDED, CANCELLED ->
+          awaitRound(() -> awaitDurability(() -> callback.onFailure(error), callback), callback);
+      default -> callback.onFailure(error);
     }
   }
 
-  /**
-   * Yields the head if no other instance was promoted before this call. The calls of one event loop
-   * task, such as the commits and probes of a round, share one query per instance.
-   */
-  private void verifyPrimary(Callback<LogPosition> callback) {
-    if (unsentVerifications.isEmpty()) {
-      context.execute(this::sendVerifications);
-    }
-    unsentVerifications.add(callback);
+  /** Runs {@code nextAction} once the last round is as durable as the operator requires. */
+  private void awaitDurability(Runnable nextAction, Callback<Receipt> callback) {
+    replication.awaitReplication(
+        isSynchronous ->
+            awaitDecision(
+                calledAtNanos -> machine.decideCommit(calledAtNanos, isSynchronous),
+                nextAction,
+                callback::onFailure),
+        createFailureHandler(callback));
+    // The other commits of this round join the same barrier.
+    context.execute(replication::startBarrierIfNeeded);
   }
 
-  /** Like {@link #verifyPrimary}, and waits until each candidate has flushed the last round. */
-  private void verifyReplication(Callback<LogPosition> callback) {
-    if (unsentReplicationChecks.isEmpty()) {
-      context.execute(this::sendReplicationChecks);
-    }
-    unsentReplicationChecks.add(callback);
-  }
-
-  private void sendVerifications() {
-    guard.verifyPrimary(instanceId, walPosition, takeCallbacks(unsentVerifications));
-  }
-
-  private void sendReplicationChecks() {
-    Consumer<@Nullable String> handler = takeCallbacks(unsentReplicationChecks);
-    Lineage lineage = sequencer.getLog().getLineage();
-    long position = head.position();
-    guard.verifyReplication(
-        instanceId,
-        walPosition,
-        problem -> {
-          hasReplicationFailed = problem != null;
-          if (problem == null) {
-            guard.recordAcknowledgement(lineage, position);
-          }
-          handler.accept(problem);
-        });
-  }
-
-  /** Empties {@code queue}, and returns the handler that completes its callbacks. */
-  private Consumer<@Nullable String> takeCallbacks(List<Callback<LogPosition>> queue) {
-    List<Callback<LogPosition>> callbacks = List.copyOf(queue);
-    queue.clear();
-    long startNanos = context.getClock().readNanos();
-    return problem -> {
-      verifiedUntilNanos = startNanos + (problem == null ? MAX_VERIFICATION_AGE.toNanos() : 0);
-      if (isPrimary()) {
-        publishWritableState();
-      }
-      callbacks.forEach(callback -> completeVerification(callback, problem));
-    };
-  }
-
-  private void completeVerification(Callback<LogPosition> callback, @Nullable String problem) {
-    if (!checkPrimary(callback)) {
-      return;
-    }
-    if (problem == null) {
-      loggedProblem = null;
-      callback.onSuccess(head);
-    } else {
-      logProblem(problem);
-      callback.onFailure(createError(ErrorCode.UNAVAILABLE, problem));
-    }
+  private void startBarrier(PrimaryStatus round) {
+    executor.submitTask(
+        connection -> ReplicationBarrier.awaitReplication(connection, round),
+        replication::onBarrierOutcome,
+        exception -> replication.onBarrierFailure(Sql.describeFailure(exception)));
   }
 
   private void pollInstance() {
-    if (timeline != 0) {
+    if (machine.isWritable()) {
       sequencer.requestPeriodicRound(IDLE_ROUND_INTERVAL);
     } else if (!isPolling) {
       isPolling = true;
+      pollStartNanos = context.getClock().readNanos();
       executor.submitTask(
           this::fetchStatus,
           this::applyStatus,
           exception -> {
             handleFailure(exception);
-            context.schedule(RECONNECT_DELAY.toNanos(), () -> isPolling = false);
+            delayNextPoll();
           });
     }
+  }
+
+  private void delayNextPoll() {
+    context.schedule(RECONNECT_DELAY.toNanos(), () -> isPolling = false);
   }
 
   /** Runs on a JDBC thread. */
   private InstanceStatus fetchStatus(Connection connection) throws SQLException {
     InstanceStatus status = InstanceStatus.fetch(connection, catalogCache);
-    if (status.timeline() != 0) {
+    if (!status.isStandby()) {
       executor.verifyDatabaseNames(connection);
       // The first instance is that of the primary group, which cannot be removed.
-      if (!kind.isReader() && !instanceId.equals(settings.instances().getFirst().nodeId())) {
-        settings.configurationCheck().requireMember(connection, instanceId);
+      if (!instance.kind().isReader() && !instance.equals(settings.instances().getFirst())) {
+        settings.configurationCheck().requireMember(connection, instance.nodeId());
       }
     }
     return status;
   }
 
-  private void finishConfirmation(@Nullable String problem) {
-    if (problem == null) {
-      isPolling = false;
-    } else {
-      logProblem(problem);
-      publishState(Mode.UNAVAILABLE, guard.findSuccessorId(instanceId, timeline));
-      context.schedule(RECONNECT_DELAY.toNanos(), () -> isPolling = false);
-    }
-  }
-
   private void applyStatus(InstanceStatus status) {
-    if (status.unconfirmedServer() != null && !kind.isReader()) {
-      confirmation.confirmServer(
-          status.unconfirmedServer(), status.head(), this::finishConfirmation);
-    } else if (status.timeline() != 0
-        && !kind.isReader()
-        && kind != Instance.Kind.WRITER_ENDPOINT) {
-      confirmation.verifyReplacement(
-          problem -> {
-            if (problem == null) {
-              applyRole(status);
-            } else {
-              finishConfirmation(problem);
-            }
-          });
-    } else {
-      applyRole(status);
-    }
-  }
-
-  private void applyRole(InstanceStatus status) {
-    timeline = kind.isReader() ? 0 : status.timeline();
-    if (timeline == 0 && kind == Instance.Kind.WRITER_ENDPOINT) {
-      // Only a new connection finds the server to which the endpoint has moved.
-      executor.abortConnectionsOpenedBefore(context.getClock().readNanos());
-      context.schedule(RECONNECT_DELAY.toNanos(), () -> isPolling = false);
-    } else {
+    machine.onRole(status.isStandby(), status.needsConfirmation());
+    State state = machine.decideState().state();
+    if (machine.isWritable()) {
       isPolling = false;
+      // The last poll of the old primary can be from before it was stopped.
+      monitor.pollInstances();
+    } else if (instance.kind() == Instance.Kind.WRITER_ENDPOINT) {
+      // Only a new connection finds the server to which the endpoint has moved.
+      abortConnections();
+      delayNextPoll();
+    } else if (state == State.STANDBY) {
+      isPolling = false;
+    } else {
+      delayNextPoll();
     }
-    if (timeline == 0) {
-      loggedProblem = null;
+    if (state == State.STANDBY) {
       head = status.head();
-      guard.recordReplay(instanceId, head);
       if (head.historyId() == LogPosition.NO_HISTORY && !hasLoggedReplayWait) {
         hasLoggedReplayWait = true;
         LOGGER.info(
             "PostgreSQL instance={} serves once it has replayed the primary origin's first round",
-            url);
+            instance.url());
       }
-      publishState(Mode.REPLICA, guard.findSuccessorId(instanceId, timeline));
     }
-  }
-
-  private void publishWritableState() {
-    String successorId = guard.findSuccessorId(instanceId, timeline);
-    String revertedId = guard.findRevertedPrimaryId(instanceId, confirmationMicros);
-    if (successorId != null) {
-      logProblem("the instance of node_id=" + successorId + " has been promoted");
-      publishState(Mode.UNAVAILABLE, successorId);
-    } else if (revertedId != null) {
-      guard.storeObservedDeclaration(instanceId);
-      logProblem(
-          ("node_id=%s was excluded on the server of node_id=%s after it became the primary; stop it and"
-                  + " exclude it again, or to return to it, %s")
-              .formatted(instanceId, revertedId, PrimaryConfirmation.REMEDY));
-      publishState(Mode.UNAVAILABLE, null);
-    } else if (guard.hasQueriedOtherInstances(instanceId)) {
-      publishState(Mode.PRIMARY, context.getNodeId());
-    } else {
-      publishState(Mode.UNAVAILABLE, null);
-    }
+    applyDecision();
   }
 
   private void handleFailure(SQLException exception) {
-    timeline = 0;
-    String primaryId = guard.findSuccessorId(instanceId, timeline);
-    logProblem(
-        Sql.describeFailure(exception)
-            + (primaryId == null || kind != Instance.Kind.PROMOTABLE
-                ? ""
-                : " (to go on without this server, run \"fencecache postgres exclude "
-                    + instanceId
-                    + "\")"));
-    publishState(Mode.UNAVAILABLE, primaryId);
+    machine.onFailure(Sql.describeFailure(exception));
+    applyDecision();
+    replication.onRoundFailure(Sql.describeFailure(exception));
   }
 
-  private void logProblem(String problem) {
-    if (!problem.equals(loggedProblem)) {
-      loggedProblem = problem;
-      LOGGER.warn("PostgreSQL instance={} cannot serve: {}", url, problem);
+  private void handleObservation(Instance observed, Observation observation, long replacedNanos) {
+    if (observed.equals(instance)) {
+      executor.abortConnectionsOpenedBefore(replacedNanos);
+      if (observation instanceof Observation.Reply reply) {
+        handleOwnStatus(reply.status(), observation.startedAt().nanos());
+      }
+    }
+    if (observations.findObservation(instance.nodeId()) instanceof Observation.Failure failure
+        && failure.isTimeout()
+        && isAbandoned()) {
+      // A lost host resets no connection, and its calls would otherwise wait for SOCKET_TIMEOUT.
+      abortConnections();
+    }
+    applyDecision();
+  }
+
+  private void handleOwnStatus(ServerStatus status, long startNanos) {
+    PrimaryStatus primary = machine.findPrimaryStatus();
+    if (instance.kind() == Instance.Kind.WRITER_ENDPOINT
+        && primary != null
+        && !primary.startTime().equals(status.startTime())) {
+      executor.abortConnectionsOpenedBefore(startNanos);
+    }
+    if (status.standbyCount() != standbyCount) {
+      standbyCount = status.standbyCount();
+      replication.requestBarrier();
     }
   }
 
-  private void pollStandbys() {
-    if (timeline != 0) {
-      guard.pollStandbys(instanceId, timeline, isPrimary());
+  /** Returns whether the calls in flight are not worth waiting for if the server is silent. */
+  private boolean isAbandoned() {
+    return machine.isWritable()
+        ? observations.hasOtherPrimary(instance.nodeId())
+        : isPolling
+            && context.getClock().readNanos() - pollStartNanos > MAX_STANDBY_SILENCE.toNanos();
+  }
+
+  private void abortConnections() {
+    executor.abortConnectionsOpenedBefore(context.getClock().readNanos());
+  }
+
+  /** Follows each input of the machine. */
+  private void applyDecision() {
+    Decision decision = machine.decideState();
+    String primaryId = observations.findPrimaryId();
+    String otherId = instance.nodeId().equals(primaryId) ? null : primaryId;
+    switch (decision.state()) {
+      case PRIMARY -> publishState(Mode.PRIMARY, context.getNodeId());
+      case STANDBY -> publishState(Mode.REPLICA, otherId);
+      case CHECKING -> {
+        if (isPrimary()) {
+          publishState(Mode.PRIMARY, context.getNodeId());
+        } else {
+          publishState(Mode.UNAVAILABLE, null);
+        }
+      }
+      case DISCONNECTED, REFUSING -> publishState(Mode.UNAVAILABLE, otherId);
     }
+    // A server whose rounds keep failing passes through CHECKING, which does not end its problem.
+    if (decision.state() != State.CHECKING && !timers.isEmpty()) {
+      reporter.setProblems(listProblems(decision));
+    }
+    decisions.retryCalls();
+  }
+
+  private Map<Problem, String> listProblems(Decision decision) {
+    if (decision.problem() != null) {
+      return Map.of(decision.problem(), decision.detail());
+    }
+    Map<Problem, String> problems = machine.listWarnings();
+    if (replication.isStalled()) {
+      problems.put(Problem.REPLICATION_STALLED, "instance=" + instance.url());
+    }
+    return problems;
   }
 
   private void runMaintenance() {
-    executor.abortConnectionsOpenedBefore(guard.getReplacedServerNanos(instanceId));
-    if (timeline == 0) {
-      guard.loadExclusions(instanceId);
-    } else if (isPrimary()) {
-      guard.endExclusions(instanceId, walPosition);
+    if (isPrimary()) {
+      replication.startBarrierIfNeeded();
       tableMonitor.pollTables();
       Outbox outbox = getOutbox();
       long expiredPosition = findRetainedPosition(OUTBOX_RETENTION);
@@ -480,33 +506,40 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   }
 
   private void startCleanup() {
-    if (timeline != 0) {
+    if (machine.isWritable()) {
       cleaner.startCleanup(sequencer.getLog());
     }
   }
 
   private final class RoundListener implements Sequencer.Listener {
     @Override
-    public void onRoundSuccess(
-        List<Exclusion> exclusions, WalPosition newWalPosition, long newConfirmationMicros) {
-      if (kind == Instance.Kind.WRITER_ENDPOINT
-          && !walPosition.equals(WalPosition.NONE)
-          && !walPosition.startTime().equals(newWalPosition.startTime())) {
-        // The other connections can still lead to the previous server.
-        executor.abortConnectionsOpenedBefore(context.getClock().readNanos());
+    public void onNewLog(LogPosition checkpoint) {
+      replication.onNewLog(checkpoint);
+    }
+
+    @Override
+    public void onPage(Page page) {
+      replication.onPage(page.end().position(), page.keys(), !page.prefixes().isEmpty());
+    }
+
+    @Override
+    public void onRoundSuccess(PrimaryStatus status) {
+      PrimaryStatus previous = machine.findPrimaryStatus();
+      machine.onRound(status);
+      if (previous == null || !previous.startTime().equals(status.startTime())) {
+        monitor.pollInstances();
+        if (previous != null) {
+          // The other connections can still lead to the previous server.
+          abortConnections();
+        }
       }
-      walPosition = newWalPosition;
-      confirmationMicros = newConfirmationMicros;
-      guard.setExclusions(exclusions);
       if (sequencer.getLog().getHead().historyId() != head.historyId()) {
         clearOutboxSamples();
-        guard.recordServedHistory(sequencer.getLog().getHead().historyId());
       }
       head = sequencer.getLog().getHead();
-      if (timeline != 0) {
-        timeline = walPosition.timeline();
-        publishWritableState();
-      }
+      replication.onRound(head, status);
+      applyDecision();
+      context.execute(replication::startBarrierIfNeeded);
     }
 
     @Override

@@ -1,9 +1,11 @@
 package dev.fencecache.postgres;
 
 import dev.fencecache.core.data.Limits;
+import dev.fencecache.postgres.failover.AsynchronousStandbys;
 import dev.fencecache.postgres.failover.Instance;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a {@link PostgresDatabase}.
@@ -13,13 +15,16 @@ import java.util.List;
  * @param cleanupInterval time between checkpoints; the outbox table keeps one to two intervals
  * @param requestRetention how long a request id that a client generated is recognized
  * @param configurationCheck identifies the file that lists {@code instances}
+ * @param asynchronousStandbys null if commits need {@code synchronous_standby_names} while there is
+ *     a standby that may be promoted
  */
 public record PostgresSettings(
     List<Instance> instances,
     double readsPerSecond,
     Duration cleanupInterval,
     Duration requestRetention,
-    ConfigurationCheck configurationCheck) {
+    ConfigurationCheck configurationCheck,
+    @Nullable AsynchronousStandbys asynchronousStandbys) {
 
   /** Creates the settings of a cluster that has published no member list. */
   public PostgresSettings(
@@ -32,7 +37,8 @@ public record PostgresSettings(
         readsPerSecond,
         cleanupInterval,
         requestRetention,
-        new ConfigurationCheck(0, 0, 0));
+        new ConfigurationCheck(0, 0, 0),
+        null);
   }
 
   public static PostgresSettings withDefaults(List<Instance> instances, double readsPerSecond) {
@@ -42,7 +48,12 @@ public record PostgresSettings(
 
   public PostgresSettings withConfigurationCheck(ConfigurationCheck check) {
     return new PostgresSettings(
-        instances, readsPerSecond, cleanupInterval, requestRetention, check);
+        instances, readsPerSecond, cleanupInterval, requestRetention, check, asynchronousStandbys);
+  }
+
+  public PostgresSettings withAsynchronousStandbys(@Nullable AsynchronousStandbys choice) {
+    return new PostgresSettings(
+        instances, readsPerSecond, cleanupInterval, requestRetention, configurationCheck, choice);
   }
 
   Instance getInstance(String nodeId) {

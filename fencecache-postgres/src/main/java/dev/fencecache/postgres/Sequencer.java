@@ -5,9 +5,7 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.BatchLog.Cursor;
 import dev.fencecache.postgres.BatchLog.Page;
-import dev.fencecache.postgres.failover.Exclusion;
-import dev.fencecache.postgres.failover.Instance;
-import dev.fencecache.postgres.failover.WalPosition;
+import dev.fencecache.postgres.failover.PrimaryStatus;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
@@ -18,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,26 +31,14 @@ final class Sequencer {
   /** Bounds the rounds' share of the primary's CPU under a high commit rate. */
   private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(2);
 
-  // The exclusions are as recent as the pages, and the WAL position covers the last batch.
-  // An exclusion in the server's own data reverts no failover, so it counts as a confirmation.
+  // The status's WAL position covers the last batch.
   private static final String HEAD_QUERIES =
-      """
-      SELECT (SELECT max(position) FROM fencecache.batch) AS position,
-             greatest(confirmation_micros, declaration_micros[?::text]::bigint) AS confirmation_micros
-        FROM fencecache.history;
-      %s; %s
-      """
-          .formatted(Exclusion.QUERY, WalPosition.QUERY);
+      "SELECT max(position) AS position FROM fencecache.batch;" + PrimaryStatus.QUERY;
 
   // A send to a lost origin blocks, so no transaction that reads pages holds the log's lock.
   private static final String ROUND_SQL =
       Sql.wrapInTransaction(
-              """
-          SELECT FROM set_config('fencecache.candidate_snapshot', ?, true);
-          SELECT position FROM fencecache.append_batch(?, ?, ?, ?);
-          SELECT fencecache.store_roles(?, ?) FROM fencecache.history WHERE promotable_ids <@ ?::text[]
-          """,
-              "lock_timeout=1s")
+              "SELECT position FROM fencecache.append_batch(?, ?, ?)", "lock_timeout=1s")
           + ";"
           + Sql.wrapInSnapshot(
               "SELECT id FROM fencecache.history; SELECT * FROM fencecache.read_pages(?, ?);"
@@ -69,24 +54,23 @@ final class Sequencer {
           "lock_timeout=1s");
 
   /** The result sets of the first transaction of ROUND_SQL, that of its settings included. */
-  private static final int APPEND_RESULT_COUNT = 4;
+  private static final int APPEND_RESULT_COUNT = 2;
 
   /** Receives the outcome of each round before any waiter does. */
   interface Listener {
-    void onRoundSuccess(
-        List<Exclusion> exclusions, WalPosition walPosition, long confirmationMicros);
+    /** Precedes the pages of a log that replaces the previous one. */
+    void onNewLog(LogPosition checkpoint);
+
+    void onPage(Page page);
+
+    void onRoundSuccess(PrimaryStatus status);
 
     void onRoundFailure(SQLException exception);
   }
 
   /** {@code pages} follow the cursor of {@code newLog}, or of the current log if that is null. */
   private record Round(
-      @Nullable BatchLog newLog,
-      long headPosition,
-      List<Page> pages,
-      List<Exclusion> exclusions,
-      WalPosition walPosition,
-      long confirmationMicros) {}
+      @Nullable BatchLog newLog, long headPosition, List<Page> pages, PrimaryStatus status) {}
 
   private record Waiter(
       long roundNumber,
@@ -96,10 +80,6 @@ final class Sequencer {
 
   private final NodeContext context;
   private final SqlExecutor executor;
-  private final String instanceId;
-  private final PostgresSettings settings;
-  private final String[] promotableIds;
-  private final Supplier<String> candidateSnapshot;
   private final Listener listener;
   private List<Waiter> waiters = new ArrayList<>();
   private BatchLog log = new BatchLog(Lineage.NONE, 0, new long[0]);
@@ -111,23 +91,9 @@ final class Sequencer {
   private long roundNumber;
   private long roundStartNanos;
 
-  Sequencer(
-      NodeContext context,
-      SqlExecutor executor,
-      String instanceId,
-      PostgresSettings settings,
-      Supplier<String> candidateSnapshot,
-      Listener listener) {
-    this.settings = settings;
-    this.promotableIds =
-        settings.instances().stream()
-            .filter(Instance::isPromotable)
-            .map(Instance::nodeId)
-            .toArray(String[]::new);
-    this.instanceId = instanceId;
+  Sequencer(NodeContext context, SqlExecutor executor, Listener listener) {
     this.context = context;
     this.executor = executor;
-    this.candidateSnapshot = candidateSnapshot;
     this.listener = listener;
     this.roundStartNanos = context.getClock().readNanos();
   }
@@ -187,18 +153,21 @@ final class Sequencer {
   /** Runs on a JDBC thread. */
   private Round runRound(Connection connection, LogPosition knownHead, Cursor cursor)
       throws SQLException {
-    List<List<Row>> results = runRoundSql(connection, knownHead, cursor, promotableIds);
-    while (results.get(APPEND_RESULT_COUNT - 1).isEmpty()) {
-      List<String> storedIds =
-          settings.configurationCheck().loadReplaceableIds(connection, settings.instances());
-      results = runRoundSql(connection, knownHead, cursor, storedIds.toArray(String[]::new));
-    }
+    List<List<Row>> results =
+        Sql.runStatements(
+            connection,
+            ROUND_SQL,
+            knownHead.historyId(),
+            knownHead.position(),
+            versionBase,
+            cursor.position(),
+            cursor.lastWrite());
     results = results.subList(APPEND_RESULT_COUNT, results.size());
     Row head = results.get(3).getFirst();
     BatchLog newLog = null;
     if (results.get(1).getFirst().getLong("id") != knownHead.historyId()
         || (results.get(2).isEmpty() && head.getLong("position") != cursor.position())) {
-      results = Sql.runStatements(connection, CHECKPOINT_SQL, instanceId);
+      results = Sql.runStatements(connection, CHECKPOINT_SQL);
       Row history = results.get(1).getFirst();
       versionBase = history.getLong("version_base");
       newLog =
@@ -212,29 +181,7 @@ final class Sequencer {
         newLog,
         head.getLong("position"),
         results.get(2).stream().map(Page::decodeRow).toList(),
-        Exclusion.decodeRows(results.get(results.size() - 2)),
-        WalPosition.decodeRow(results.getLast().getFirst()),
-        head.getLong("confirmation_micros"));
-  }
-
-  /** Stores the roles only if every stored promotable id is among {@code replaceableIds}. */
-  private List<List<Row>> runRoundSql(
-      Connection connection, LogPosition knownHead, Cursor cursor, String[] replaceableIds)
-      throws SQLException {
-    return Sql.runStatements(
-        connection,
-        ROUND_SQL,
-        candidateSnapshot.get(),
-        instanceId,
-        knownHead.historyId(),
-        knownHead.position(),
-        versionBase,
-        instanceId,
-        promotableIds,
-        replaceableIds,
-        cursor.position(),
-        cursor.lastWrite(),
-        instanceId);
+        PrimaryStatus.decodeRow(results.getLast().getFirst()));
   }
 
   private static Lineage decodeLineage(Row history) {
@@ -265,13 +212,15 @@ final class Sequencer {
   private void finishRound(Round round) {
     if (round.newLog != null) {
       log = round.newLog;
+      listener.onNewLog(log.getHead());
     }
     for (Page page : round.pages) {
       log.appendPage(page);
+      listener.onPage(page);
       reportPrefixes(page);
     }
     log.advanceHead(round.headPosition);
-    listener.onRoundSuccess(round.exclusions, round.walPosition, round.confirmationMicros);
+    listener.onRoundSuccess(round.status);
     for (Waiter waiter : takeWaiters()) {
       if (waiter.roundNumber <= roundNumber || waiter.isSequenced.getAsBoolean()) {
         waiter.successHandler.run();

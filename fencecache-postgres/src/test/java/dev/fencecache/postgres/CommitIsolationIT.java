@@ -209,7 +209,7 @@ class CommitIsolationIT extends PostgresFixture {
     runSql(
         "ALTER DATABASE postgres SET default_transaction_isolation = " + Sql.quoteLiteral(level));
     installTable("product");
-    runSql("SELECT fencecache.append_batch('primary-1', 0, 0)");
+    runSql("SELECT fencecache.append_batch(0, 0)");
   }
 
   private TestOrigin startOriginAtLevel(String level) throws SQLException {

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class ConcurrentMigrationIT extends ViewFixture {
   private static final String ATTACH = "ALTER TABLE offer ATTACH PARTITION offer_spare DEFAULT";
-  private static final String ROUND = "SELECT fencecache.append_batch('primary-1', 0, 0)";
+  private static final String ROUND = "SELECT fencecache.append_batch(0, 0)";
 
   private Connection readConnection;
   private RowQuery query;

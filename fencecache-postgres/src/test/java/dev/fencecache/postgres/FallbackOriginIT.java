@@ -67,7 +67,7 @@ class FallbackOriginIT extends PostgresFixture {
     TestOrigin observer = startStandbyOrigin(standby);
     TestOrigin.waitUntil(() -> observer.getState().position() >= start.position());
 
-    standby.runSql("SELECT pg_promote()", "UPDATE product SET price = 12");
+    standby.runSql("SELECT pg_promote()", CONFIRM_SQL, "UPDATE product SET price = 12");
 
     TestOrigin.waitUntil(backup::canProbe);
     assertThat(backup.probe().historyId()).isNotEqualTo(start.historyId());

@@ -13,7 +13,9 @@ import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.DeploymentCheck.Finding;
 import dev.fencecache.postgres.DeploymentCheck.Severity;
+import dev.fencecache.postgres.failover.FailoverMode;
 import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.failover.Problem;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.Installer;
@@ -231,16 +233,13 @@ class InstallerIT extends PostgresFixture {
         .filteredOn(finding -> finding.severity() != Severity.OK)
         .extracting(finding -> finding.message().replaceAll(":.*", ""))
         .containsExactly(
-            "the role lacks pg_read_all_stats",
-            "the event trigger fencecache_check_ddl, which only a superuser can create, is missing or disabled",
-            "synchronous_standby_names is empty");
-    assertThat(listFindings(url, Severity.ERROR).getFirst())
-        .endsWith("GRANT pg_read_all_stats TO shop");
+            "the role lacks pg_read_all_stats, so origins cannot verify a standby's confirmations or tell it"
+                + " from a backup. Have an administrator run GRANT pg_read_all_stats TO shop",
+            Problem.FAILOVER_MODE_MISSING.getDescription(),
+            Problem.ASYNCHRONOUS_STANDBY.getDescription());
     runSql("GRANT pg_read_all_stats TO shop");
-    assertThat(listFindings(url, Severity.ERROR))
-        .singleElement()
-        .asString()
-        .contains("once another disconnects");
+    FailoverMode.MANUAL.store(registerResource(url.openConnection(Duration.ZERO)));
+    assertThat(listFindings(url, Severity.ERROR)).isEmpty();
   }
 
   @Test
@@ -398,7 +397,7 @@ class InstallerIT extends PostgresFixture {
   void raisesVersionsAfterRestoreOfDumpWithoutHistory() throws Exception {
     installTable("product");
     server.runProgram("pg_dump", "--file=dump.sql");
-    runSql("SELECT fencecache.append_batch('primary-1', 0, 0)");
+    runSql("SELECT fencecache.append_batch(0, 0)");
     runSql("UPDATE product SET price = 77");
     long lostVersion =
         queryLong(
@@ -447,7 +446,7 @@ class InstallerIT extends PostgresFixture {
   }
 
   @Test
-  void rejectsFailoverCandidateWithoutFsync() throws Exception {
+  void rejectsPromotableStandbyWithoutFsync() throws Exception {
     installTable("product");
     var standby = startStandby();
     standby.runSql("ALTER SYSTEM SET fsync = off");

@@ -3,7 +3,7 @@ package dev.fencecache.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.database.DatabaseState.Mode;
-import dev.fencecache.postgres.failover.FailoverCandidates;
+import dev.fencecache.postgres.failover.FailoverMode;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.local.LocalServer;
 import dev.fencecache.postgres.local.Programs;
@@ -52,7 +52,7 @@ class OutageIT extends PostgresFixture {
 
   @Test
   void servesUpgradedServerWhileFormerPrimaryIsStopped() throws Exception {
-    LocalServer standby = startCandidate();
+    LocalServer standby = startPromotableStandby();
     TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
     TestOrigin successor = switchOver(origin, standby);
 
@@ -82,8 +82,8 @@ class OutageIT extends PostgresFixture {
   }
 
   @Test
-  void backupTakesOverAfterFailoverIsReverted() throws Exception {
-    LocalServer standby = startCandidate();
+  void fallbackOriginTakesOverAfterFailoverIsReverted() throws Exception {
+    LocalServer standby = startPromotableStandby();
     TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
     origin.startListener();
     TestOrigin successor = switchOver(origin, standby);
@@ -93,15 +93,15 @@ class OutageIT extends PostgresFixture {
 
     standby.crash();
     server.start();
-    new FailoverCandidates(instances).excludeInstance("replica-1");
     closeResource(origin);
 
     TestOrigin.waitUntil(backup::canProbe);
     assertThat(backup.readText("product:2")).contains("20");
   }
 
-  private LocalServer startCandidate() throws Exception {
+  private LocalServer startPromotableStandby() throws Exception {
     installTable("product");
+    FailoverMode.FENCED.store(connection);
     LocalServer standby = startStandby();
     instances = List.of(createInstance(PRIMARY_ID, server), createInstance("replica-1", standby));
     return standby;

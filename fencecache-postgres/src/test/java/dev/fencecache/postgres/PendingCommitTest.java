@@ -10,7 +10,6 @@ import dev.fencecache.postgres.CommitStatement.Result;
 import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.transport.TransportSettings;
 import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -20,9 +19,7 @@ class PendingCommitTest {
   void reportsUnknownOutcomeForResultFromServerWithAnotherHistory(Outcome outcome) {
     try (var runtime = new NettyRuntime("primary-1", TransportSettings.createDefault())) {
       // The sequencer runs no round.
-      var sequencer =
-          new Sequencer(
-              runtime, null, "primary-1", PostgresSettings.withDefaults(List.of(), 1), null, null);
+      var sequencer = new Sequencer(runtime, null, null);
       var outcomes = new ArrayList<String>();
       var commit =
           new PendingCommit(

@@ -1,6 +1,7 @@
 package dev.fencecache.postgres;
 
 import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.postgres.failover.AsynchronousStandbys;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
@@ -17,6 +18,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -202,14 +204,24 @@ abstract class PostgresFixture {
         () -> queryLong(connection, "SELECT count(*) FROM pg_locks WHERE NOT granted") > 0);
   }
 
-  /** Waits until exactly {@code expectedCount} standbys are recorded, connected and guarded. */
-  void waitForGuardedStandbys(int expectedCount) {
-    String query =
-        """
-        SELECT CASE WHEN bool_and(is_guarded AND sender_ids <> '{}') THEN count(*) ELSE 0 END
-          FROM fencecache.unlisted_standby WHERE NOT is_excluded
-        """;
+  /** Waits until {@code expectedCount} WAL senders of the primary meet {@code condition}. */
+  void waitForSenders(String condition, int expectedCount) {
+    String query = "SELECT count(*) FROM pg_stat_replication WHERE " + condition;
     TestOrigin.waitUntil(() -> queryLong(connection, query) == expectedCount);
+  }
+
+  /** Runs {@code action} while {@code target} is silent, as if its host were lost. */
+  static void runWhilePaused(LocalServer target, Runnable action) {
+    String pids =
+        target.listProcesses().stream()
+            .map(process -> Long.toString(process.pid()))
+            .collect(Collectors.joining(" "));
+    runShell("kill -STOP " + pids + " || true");
+    try {
+      action.run();
+    } finally {
+      runShell("kill -CONT " + pids + " || true");
+    }
   }
 
   static boolean canCommit(TestOrigin origin) {
@@ -249,12 +261,25 @@ abstract class PostgresFixture {
     return standby;
   }
 
+  /** Starts an origin that acknowledges commits although the tests' standbys are asynchronous. */
   TestOrigin startOrigin(String nodeId, Mode expectedMode, List<Instance> instances) {
-    TestOrigin origin =
-        registerResource(
-            new TestOrigin(nodeId, PostgresSettings.withDefaults(instances, READS_PER_SECOND)));
+    return startOrigin(
+        nodeId,
+        expectedMode,
+        PostgresSettings.withDefaults(instances, READS_PER_SECOND)
+            .withAsynchronousStandbys(AsynchronousStandbys.ACCEPT_LOSS));
+  }
+
+  TestOrigin startOrigin(String nodeId, Mode expectedMode, PostgresSettings settings) {
+    TestOrigin origin = registerResource(new TestOrigin(nodeId, settings));
     origin.waitForMode(expectedMode);
     return origin;
+  }
+
+  /** Starts the primary's origin with the default settings. */
+  TestOrigin startDefaultOrigin(List<Instance> instances) {
+    return startOrigin(
+        PRIMARY_ID, Mode.PRIMARY, PostgresSettings.withDefaults(instances, READS_PER_SECOND));
   }
 
   TestOrigin startPrimaryOrigin() {

@@ -118,7 +118,7 @@ class RecoveryIT extends PostgresFixture {
     server.runSql("DROP TABLE product; DROP SCHEMA fencecache CASCADE");
     server.runProgram("pg_restore", "--dbname=postgres", "--use-list=first", "dump");
 
-    assertThatThrownBy(() -> server.runSql("SELECT fencecache.append_batch('primary-1', 0, 0)"))
+    assertThatThrownBy(() -> server.runSql("SELECT fencecache.append_batch(0, 0)"))
         .hasMessageContaining("partly restored");
     origin = startOrigin(PRIMARY_ID, Mode.UNAVAILABLE, List.of(createInstance(PRIMARY_ID, server)));
     server.runProgram("pg_restore", "--dbname=postgres", "--use-list=delayed", "dump");

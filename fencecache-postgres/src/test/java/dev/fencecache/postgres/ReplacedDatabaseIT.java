@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.database.DatabaseState.Mode;
-import dev.fencecache.postgres.failover.FailoverCandidates;
 import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.failover.Problem;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.local.LocalServer;
 import java.sql.Connection;
@@ -78,61 +78,39 @@ class ReplacedDatabaseIT extends PostgresFixture {
   }
 
   @Test
-  void confirmsNoExcludedStandbyOfEarlierServer() throws Exception {
-    closeResource(
-        startOrigin(
-            PRIMARY_ID,
-            Mode.PRIMARY,
-            List.of(createInstance(PRIMARY_ID, server), createInstance(STANDBY_ID, standby))));
+  void servesRebuiltPrimaryUntilStandbyOfEarlierServerIsPromoted() throws Exception {
+    closeResource(startPrimaryOrigin());
     waitForReplay(standby, server);
     LocalServer rebuilt = rebuildPrimary();
-    List<Instance> instances = excludeStandby(rebuilt);
+    server.stop();
+    List<Instance> instances =
+        List.of(createInstance(PRIMARY_ID, rebuilt), createInstance(STANDBY_ID, standby));
+    TestOrigin primary = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
     TestOrigin origin = startOrigin(STANDBY_ID, Mode.REPLICA, instances);
-    waitUntil(() -> origin.hasSeenExclusion(STANDBY_ID));
-    rebuilt.crash();
+    primary.commit(createWrite("product:3", "{}"));
 
-    assertPromotionIsNotConfirmed(origin);
+    standby.runSql("SELECT pg_promote()");
+
+    waitUntil(() -> origin.hasProblem(Problem.UNCONFIRMED));
+    waitUntil(() -> primary.hasProblem(Problem.SECOND_PRIMARY));
+    assertThatThrownBy(() -> standby.runSql("SET statement_timeout = '1s'", "DELETE FROM product"))
+        .hasMessageContaining("statement timeout");
   }
 
   @Test
-  void includesNoStandbyOfEarlierServer() throws Exception {
-    // The standby's WAL position is then beyond that of the new server.
-    for (int index = 0; index < 12; index++) {
-      server.runSql("UPDATE product SET stock = stock + 1", "SELECT pg_switch_wal()");
-    }
-    waitForReplay(standby, server);
-    List<Instance> instances = excludeStandby(rebuildPrimary());
-
-    assertThatThrownBy(() -> new FailoverCandidates(instances).includeInstance(STANDBY_ID))
-        .hasMessageContaining("is no copy of the primary");
-
-    assertThat(
-            startOrigin(PRIMARY_ID, Mode.PRIMARY, instances).commit(createWrite("product:3", "{}")))
-        .isNotNull();
-  }
-
-  @Test
-  void confirmsNoStandbyThatRestoredExclusionLetCommitsSkip() throws Exception {
-    List<Instance> instances = excludeStandby(server);
+  void acknowledgesNoCommitWithoutStandbyAfterRestoreOfDumpFromBeforeIt() throws Exception {
     String dumpOption = dumpDatabase("--clean", "--if-exists");
-    new FailoverCandidates(instances).includeInstance(STANDBY_ID);
-    TestOrigin primaryOrigin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
-    primaryOrigin.startListener();
-    primaryOrigin.fetchStandbyTimeline();
-    long historyId = primaryOrigin.probe().historyId();
-    waitForReplay(standby, server);
+    TestOrigin origin =
+        startDefaultOrigin(
+            List.of(createInstance(PRIMARY_ID, server), createInstance(STANDBY_ID, standby)));
+    long historyId = origin.probe().historyId();
     stopStreaming(standby);
-    primaryOrigin.runWhilePaused(
-        () -> {
-          restoreInOneTransaction(dumpOption);
-          // The first round is that of an origin which has not seen the end of the exclusion.
-          server.runSql("SELECT fencecache.append_batch('" + PRIMARY_ID + "', 0, 0)");
-        });
-    waitUntil(() -> canCommit(primaryOrigin));
-    assertThat(primaryOrigin.probe().historyId()).isNotEqualTo(historyId);
-    server.crash();
 
-    assertPromotionIsNotConfirmed(startOrigin(STANDBY_ID, Mode.REPLICA, instances));
+    origin.runWhilePaused(() -> restoreInOneTransaction(dumpOption));
+
+    waitUntil(() -> origin.canProbe() && origin.getState().historyId() != historyId);
+    assertThatThrownBy(() -> origin.commit(createWrite("product:3", "{}")))
+        .hasMessageContainingAll("UNAVAILABLE", "synchronous_standby_names is empty");
   }
 
   @Test
@@ -146,13 +124,6 @@ class ReplacedDatabaseIT extends PostgresFixture {
     assertThat(queryLong(connection, "SELECT count(*) FROM fencecache.forgotten_request")).isOne();
   }
 
-  private void assertPromotionIsNotConfirmed(TestOrigin origin) {
-    standby.runSql("SELECT pg_promote()");
-    waitUntil(() -> origin.getState().mode() != Mode.REPLICA);
-    assertThatThrownBy(() -> standby.runSql("SET statement_timeout = '1s'", "DELETE FROM product"))
-        .hasMessageContaining("statement timeout");
-  }
-
   private LocalServer rebuildPrimary() throws Exception {
     LocalServer rebuilt =
         registerResource(
@@ -160,14 +131,6 @@ class ReplacedDatabaseIT extends PostgresFixture {
     rebuilt.start();
     rebuilt.runProgram("psql", "--no-psqlrc", dumpDatabase());
     return rebuilt;
-  }
-
-  private List<Instance> excludeStandby(LocalServer primary) throws Exception {
-    List<Instance> instances =
-        List.of(createInstance(PRIMARY_ID, primary), createInstance(STANDBY_ID, standby));
-    closeResource(startOrigin(PRIMARY_ID, Mode.PRIMARY, List.of(instances.getFirst())));
-    new FailoverCandidates(instances).excludeInstance(STANDBY_ID);
-    return instances;
   }
 
   private void restoreDump(LocalServer target, String databaseName) {

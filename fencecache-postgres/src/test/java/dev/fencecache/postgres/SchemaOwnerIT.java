@@ -76,7 +76,6 @@ class SchemaOwnerIT extends PostgresFixture {
     new Installer(openSession()).installTables();
 
     installTable("product", "price");
-    assertThat(queryLong(connection, "(fencecache.append_batch('primary-1', 0, 0)).position"))
-        .isOne();
+    assertThat(queryLong(connection, "(fencecache.append_batch(0, 0)).position")).isOne();
   }
 }

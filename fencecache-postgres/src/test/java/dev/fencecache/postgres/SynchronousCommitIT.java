@@ -5,16 +5,22 @@ import static dev.fencecache.postgres.TestOrigin.createWrite;
 import static dev.fencecache.postgres.TestOrigin.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.postgres.failover.FailoverMode;
 import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.failover.Problem;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.local.LocalServer;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future.State;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,7 +30,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** No commit is acknowledged before the synchronous standby has it. */
 class SynchronousCommitIT extends PostgresFixture {
   private static final String WAITING_BACKENDS =
-      " FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name = 'fencecache'";
+      """
+       FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name = 'fencecache'
+        AND pid NOT IN (SELECT pid FROM pg_locks WHERE relation = 'fencecache.replication_barrier'::regclass)
+      """;
+  private static final String WAITING_BARRIERS = WAITING_BACKENDS.replace("NOT IN", "IN");
 
   private final TransactionRequest transaction =
       createTransaction(createWrite("product:1", "{\"price\": 11}"));
@@ -36,28 +46,28 @@ class SynchronousCommitIT extends PostgresFixture {
   @BeforeEach
   void startSynchronousStandby() throws SQLException, IOException {
     installTable("product");
+    FailoverMode.MANUAL.store(connection);
     standby = startStandby();
     instances = List.of(createInstance(PRIMARY_ID, server), createInstance("replica-1", standby));
-    // The origin's own wait for a candidate would hide a missing wait in PostgreSQL.
-    var unpromotable = new Instance("replica-1", instances.getLast().url(), false);
-    origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, List.of(instances.getFirst(), unpromotable));
+    origin = startDefaultOrigin(instances);
     primaryConninfo =
         Sql.queryRow(registerResource(standby.openConnection()), "SHOW primary_conninfo")
             .getString("primary_conninfo");
     server.changeSetting("synchronous_standby_names", "*");
-    waitUntil(() -> countSenders("sync_state = 'sync'") == 1);
+    waitForSenders("sync_state = 'sync'", 1);
+    waitUntil(() -> canCommit(origin));
   }
 
   @AfterEach
-  void resetSettings() {
+  void resetSettings() throws IOException {
+    server.start();
     server.runSql("ALTER SYSTEM RESET ALL", "SELECT pg_reload_conf()");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"pg_cancel_backend", "pg_terminate_backend", "restart"})
   void waitsForStandbyAgainAfterWaitIsInterrupted(String interruption) throws Exception {
-    disconnectStandby();
-    CompletableFuture<Receipt> commit = origin.startCommit(transaction);
+    CompletableFuture<Receipt> commit = startCommitWithoutStandby();
     long firstId = waitForNewWaiter(commit, 0);
 
     if (interruption.equals("restart")) {
@@ -68,16 +78,12 @@ class SynchronousCommitIT extends PostgresFixture {
       runSql("SELECT " + interruption + "(pid)" + WAITING_BACKENDS);
     }
     waitForNewWaiter(commit, firstId);
-    if (commit.isCompletedExceptionally()) {
-      assertThat(commit.exceptionNow()).hasMessageContaining("INDETERMINATE");
-      waitUntil(origin::canProbe);
-      commit = origin.startCommit(transaction);
-      waitForNewWaiter(commit, firstId);
-    }
+    waitUntil(() -> origin.hasProblem(Problem.REPLICATION_STALLED));
 
-    assertThat(commit).as("commit that the standby lacks").isNotDone();
+    assertThat(commit.state()).as("commit that the standby lacks").isNotEqualTo(State.SUCCESS);
+    assertThat(TestOrigin.getOutcome(origin.startCommit(transaction))).isEqualTo("UNAVAILABLE");
     standby.changeSetting("primary_conninfo", primaryConninfo);
-    commit.join();
+    waitUntil(() -> TestOrigin.getOutcome(origin.startCommit(transaction)).equals("OK"));
     standby.runSql("SELECT pg_promote()");
     assertThat(
             queryLong(
@@ -87,11 +93,10 @@ class SynchronousCommitIT extends PostgresFixture {
   }
 
   @Test
-  void waitsForStandbyAlthoughServerDefaultIsAsynchronous() {
+  void waitsForStandbyAlthoughServerDefaultIsAsynchronous() throws SQLException {
     server.changeSetting("synchronous_commit", "off");
-    disconnectStandby();
 
-    CompletableFuture<Receipt> commit = origin.startCommit(transaction);
+    CompletableFuture<Receipt> commit = startCommitWithoutStandby();
     waitForNewWaiter(commit, 0);
 
     assertThat(commit).isNotDone();
@@ -106,12 +111,108 @@ class SynchronousCommitIT extends PostgresFixture {
         AS 'BEGIN SET LOCAL synchronous_commit = off; RETURN NULL; END';
         CREATE TRIGGER disable_wait AFTER UPDATE ON product EXECUTE FUNCTION disable_wait()
         """);
-    disconnectStandby();
 
-    CompletableFuture<Receipt> commit = origin.startCommit(transaction);
+    CompletableFuture<Receipt> commit = startCommitWithoutStandby();
     waitForNewWaiter(commit, 0);
 
     assertThat(commit).isNotDone();
+  }
+
+  @Test
+  void acknowledgesNoCommitWhoseWaitEndsBecauseSettingIsEmptied() throws SQLException {
+    CompletableFuture<Receipt> commit = startCommitWithoutStandby();
+    waitForNewWaiter(commit, 0);
+
+    server.changeSetting("synchronous_standby_names", "");
+
+    assertThat(TestOrigin.getOutcome(commit))
+        .as("commit that the standby lacks")
+        .isEqualTo("INDETERMINATE");
+    waitUntil(() -> origin.listProblems().equals(List.of(Problem.ASYNCHRONOUS_STANDBY)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void acknowledgesNoCommitWhoseRoundIsNotReplicated(boolean emptiesSetting) throws SQLException {
+    Connection roundBlocker = beginTransaction("SELECT fencecache.lock_log()");
+    CompletableFuture<Receipt> commit = origin.startCommit(transaction);
+    waitUntil(() -> queryLong(connection, "SELECT price FROM product WHERE id = 1") == 11);
+    disconnectStandby();
+    roundBlocker.rollback();
+
+    waitUntil(
+        () -> commit.isDone() || queryLong(connection, "SELECT count(*)" + WAITING_BARRIERS) > 0);
+    if (emptiesSetting) {
+      server.changeSetting("synchronous_standby_names", "");
+    }
+    waitUntil(
+        () -> {
+          queryLong(
+              connection,
+              "SELECT count(pg_cancel_backend(pid))"
+                  + WAITING_BARRIERS
+                  + " AND NOT "
+                  + emptiesSetting);
+          return commit.isDone();
+        });
+
+    assertThat(TestOrigin.getOutcome(commit))
+        .as("commit whose round the standby lacks")
+        .isEqualTo("INDETERMINATE");
+  }
+
+  @Test
+  void servesReadsAndReservedRowsWhileCommitsWaitForStandby() throws SQLException {
+    CompletableFuture<Receipt> commit = startCommitWithoutStandby();
+    waitForNewWaiter(commit, 0);
+
+    runSql("SET synchronous_commit = local; UPDATE product SET price = 21 WHERE id = 2");
+
+    assertThat(origin.canProbe()).isTrue();
+    assertThat(origin.readText("product:2")).contains("21");
+    assertThat(origin.commit(createWrite("__fencecache:gateways", "roster"))).isNotNull();
+    assertThat(origin.readText("product:1")).contains("10");
+    assertThat(commit).isNotDone();
+  }
+
+  @Test
+  void keepsReceiptsAndAnswersOfOtherKeysValidAcrossLossOfRounds() throws SQLException {
+    Receipt receipt = origin.startCommit(transaction).join();
+    disconnectStandby();
+    runSql("SET synchronous_commit = local; UPDATE product SET price = 21 WHERE id = 2");
+    Answer lost = origin.read("product:2");
+    Answer kept = origin.read("product:1");
+    server.crash();
+
+    standby.changeSetting("synchronous_standby_names", "");
+    standby.runSql("SELECT pg_promote()", CONFIRM_SQL);
+
+    Lineage lineage = startOrigin("replica-1", Mode.PRIMARY, instances).getLineage();
+    assertThat(lineage.findFork(receipt.historyId()))
+        .isGreaterThanOrEqualTo(receipt.position())
+        .isGreaterThanOrEqualTo(kept.validFrom())
+        .isLessThan(kept.validThrough())
+        .isLessThan(lost.validFrom());
+  }
+
+  @Test
+  void commitsWhileOneOfTwoQuorumStandbysIsDown() throws IOException {
+    startStandby();
+    server.changeSetting("synchronous_standby_names", "ANY 1 (*)");
+    waitForSenders("sync_state = 'quorum' AND state = 'streaming'", 2);
+
+    runWhilePaused(standby, () -> assertThat(canCommit(origin)).isTrue());
+    standby.crash();
+
+    assertThat(canCommit(origin)).isTrue();
+    assertThat(origin.listProblems()).isEmpty();
+  }
+
+  @Test
+  void acknowledgesCommitThatStandbyHasNotReplayed() {
+    standby.runSql("SELECT pg_wal_replay_pause()");
+
+    assertThat(TestOrigin.getOutcome(origin.startCommit(transaction))).isEqualTo("OK");
   }
 
   @Test
@@ -124,13 +225,23 @@ class SynchronousCommitIT extends PostgresFixture {
 
     server.changeSetting("synchronous_standby_names", "");
     waitUntil(() -> countSenders("sync_state = 'async'") == 2);
-    assertThat(describeDeployment()).contains("is empty: a failover can lose acknowledged commits");
+    assertThat(describeDeployment()).contains("commits are refused");
   }
 
   private String describeDeployment() {
     return DeploymentCheck.checkDeployment(
             instances.getFirst().url(), List.of(instances.getLast()), List.of())
         .toString();
+  }
+
+  /** The origin accepts the commit first, because it refuses new ones once replication stalls. */
+  private CompletableFuture<Receipt> startCommitWithoutStandby() throws SQLException {
+    Connection blocker = blockWrites("product");
+    CompletableFuture<Receipt> commit = origin.startCommit(transaction);
+    waitForBlockedSession();
+    disconnectStandby();
+    blocker.commit();
+    return commit;
   }
 
   private void disconnectStandby() {

@@ -22,9 +22,8 @@ import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.Database;
 import dev.fencecache.core.database.DatabaseState;
 import dev.fencecache.core.message.ControlMessage;
-import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.runtime.Permission;
-import dev.fencecache.postgres.failover.FailoverState;
+import dev.fencecache.postgres.failover.Problem;
 import dev.fencecache.transport.AccessPolicy;
 import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.transport.TransportSettings;
@@ -42,12 +41,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** A {@link PostgresAdapter} on its own event loop, with blocking calls. */
 final class TestOrigin implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final Map<String, Member> MEMBERS = new ConcurrentHashMap<>();
-  private static final Map<TestOrigin, Member> LISTENERS = new ConcurrentHashMap<>();
 
   /** A failed call. Its message is the error code followed by the detail. */
   static final class RequestException extends RuntimeException {
@@ -56,48 +55,18 @@ final class TestOrigin implements AutoCloseable {
     }
   }
 
-  private static final class MemoryStateStore implements FailoverState.Store {
-    private volatile FailoverState state = FailoverState.EMPTY;
-
-    @Override
-    public FailoverState getState() {
-      return state;
-    }
-
-    @Override
-    public void saveState(FailoverState newState) {
-      state = newState;
-    }
-  }
-
-  private final PostgresSettings settings;
-  private final FailoverState.Store stateStore;
   private final NettyRuntime runtime;
   private final PostgresAdapter adapter;
   private final Database database;
 
   TestOrigin(String nodeId, PostgresSettings settings) {
-    this(nodeId, settings, new MemoryStateStore());
-  }
-
-  private TestOrigin(String nodeId, PostgresSettings settings, FailoverState.Store stateStore) {
-    this.settings = settings;
-    this.stateStore = stateStore;
     runtime =
         new NettyRuntime(
             nodeId,
             TransportSettings.createDefault()
                 .withAccessPolicy(
                     AccessPolicy.NONE.withGrant(AccessPolicy.ANONYMOUS, Permission.values())));
-    adapter =
-        runtime.call(
-            () ->
-                new PostgresAdapter(
-                    runtime,
-                    settings,
-                    TestOrigin::getMember,
-                    () -> List.copyOf(LISTENERS.values()),
-                    stateStore));
+    adapter = runtime.call(() -> new PostgresAdapter(runtime, settings, TestOrigin::getMember));
     database = adapter.getDatabase();
     runtime.execute(adapter::start);
   }
@@ -114,21 +83,17 @@ final class TestOrigin implements AutoCloseable {
         });
   }
 
-  /** Starts to answer the probes and status requests of other origins. */
+  /** Starts to answer the probes of other origins. */
   void startListener() {
     Member member = getMember(runtime.getNodeId());
-    LISTENERS.put(this, member);
     runtime.listen(
         new InetSocketAddress(member.host(), member.port()),
-        adapter.wrapHandler(
-            (connection, request) ->
-                database.probe(
-                    Callback.of(
-                        head ->
-                            connection.send(new ControlMessage.ProbeReply(request.callId(), head)),
-                        error ->
-                            connection.send(
-                                new ControlMessage.Failure(request.callId(), error))))));
+        (connection, request) ->
+            database.probe(
+                Callback.of(
+                    head -> connection.send(new ControlMessage.ProbeReply(request.callId(), head)),
+                    error ->
+                        connection.send(new ControlMessage.Failure(request.callId(), error)))));
   }
 
   static void waitUntil(BooleanSupplier condition) {
@@ -187,37 +152,22 @@ final class TestOrigin implements AutoCloseable {
     return this.<LogPosition>startCall(Database::probe).join();
   }
 
-  /** Sends a status request to this origin's own listener. */
-  long fetchStandbyTimeline() {
-    var timeline = new CompletableFuture<Long>();
-    runtime.execute(
-        () ->
-            runtime
-                .connect(
-                    getMember(runtime.getNodeId()),
-                    (connection, reply) -> {
-                      timeline.complete(((OriginMessage.StandbyStatusReply) reply).timeline());
-                      connection.close();
-                    })
-                .send(new OriginMessage.StandbyStatusRequest(1)));
-    return timeline.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
+  boolean hasProblem(Problem problem) {
+    return listProblems().contains(problem);
   }
 
-  /** Returns the names that the gauge {@code postgres_unlisted_standby} reports. */
-  List<String> listUnlistedStandbys() {
-    return runtime.getMetrics().getGauges().entrySet().stream()
-        .filter(gauge -> gauge.getKey().name().equals("postgres_unlisted_standby"))
-        .filter(gauge -> gauge.getValue().getAsDouble() == 1)
-        .map(gauge -> gauge.getKey().labels().getLast())
+  /** Returns the problems that the origin's gauges report. */
+  List<Problem> listProblems() {
+    return Stream.of(Problem.values())
+        .filter(
+            problem ->
+                runtime.getMetrics().getGauges().entrySet().stream()
+                    .anyMatch(
+                        gauge ->
+                            gauge.getKey().name().equals(Problem.METRIC_NAME)
+                                && gauge.getKey().labels().contains(problem.getLabel())
+                                && gauge.getValue().getAsDouble() == 1))
         .toList();
-  }
-
-  /** Returns the gauge {@code postgres_excluded_instances}. */
-  double getExcludedInstanceCount() {
-    return runtime.getMetrics().getGauges().entrySet().stream()
-        .filter(gauge -> gauge.getKey().name().equals("postgres_excluded_instances"))
-        .mapToDouble(gauge -> gauge.getValue().getAsDouble())
-        .sum();
   }
 
   boolean canProbe() {
@@ -293,31 +243,12 @@ final class TestOrigin implements AutoCloseable {
     return keys;
   }
 
-  /** Starts a new origin with the settings and the stored state of this closed one. */
-  TestOrigin restartOrigin() {
-    return new TestOrigin(runtime.getNodeId(), settings, stateStore);
-  }
-
-  boolean hasAcknowledgedWatermark() {
-    return stateStore.getState().acknowledged().historyId() != LogPosition.NO_HISTORY;
-  }
-
-  String getCandidateSnapshot() {
-    return String.join("", stateStore.getState().candidatesByInstance().values());
-  }
-
-  boolean hasSeenExclusion(String nodeId) {
-    return stateStore.getState().exclusionsByInstance().values().stream()
-        .anyMatch(snapshot -> snapshot.declarationMicrosByNodeId().containsKey(nodeId));
-  }
-
   boolean isOptionalForStartup() {
     return runtime.call(adapter::isOptionalForStartup);
   }
 
   @Override
   public void close() {
-    LISTENERS.remove(this);
     adapter.close();
     runtime.close();
   }

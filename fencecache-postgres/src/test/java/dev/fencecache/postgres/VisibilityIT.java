@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** The orders in which PostgreSQL makes commits durable, visible and replicated. */
 class VisibilityIT extends PostgresFixture {
-  private static final String APPEND_BATCH = "SELECT fencecache.append_batch('other', 0, 0)";
+  private static final String APPEND_BATCH = "SELECT fencecache.append_batch(0, 0)";
 
   private TestOrigin origin;
 

@@ -13,8 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The write numbers of plain SQL writes. No origin runs, so only the test starts rounds. */
 class WriteNumberIT extends ViewFixture {
   private static final String UPDATE = "UPDATE item SET stock = stock + 1 WHERE id = 1";
-  private static final String ROUND =
-      "(fencecache.append_batch('primary-1', 0, 0)).next_write_number";
+  private static final String ROUND = "(fencecache.append_batch(0, 0)).next_write_number";
 
   @BeforeEach
   void installItemTable() throws SQLException {

@@ -1,29 +1,26 @@
 package dev.fencecache.postgres;
 
-import static dev.fencecache.postgres.TestOrigin.createTransaction;
 import static dev.fencecache.postgres.TestOrigin.createWrite;
-import static dev.fencecache.postgres.TestOrigin.getOutcome;
 import static dev.fencecache.postgres.TestOrigin.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.LogPosition;
-import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.database.Database;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.DeploymentCheck.Severity;
-import dev.fencecache.postgres.failover.FailoverCandidates;
+import dev.fencecache.postgres.failover.FailoverMode;
 import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.failover.Problem;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.local.LocalServer;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The primary's URL follows failovers. */
@@ -40,14 +37,15 @@ class WriterEndpointIT extends PostgresFixture {
   }
 
   @Test
-  void servesWithoutEvidenceAboutAnyStandby() throws Exception {
+  void servesWhileStandbyIsDown() throws Exception {
     var endpoint = registerResource(new EndpointProxy(server, true));
-    waitUntil(() -> queryLong(connection, "SELECT count(*) FROM pg_stat_replication") == 1);
-    assertThat(DeploymentCheck.checkWriterEndpoint(endpoint.getUrl(), List.of(), List.of()))
+    assertThat(new DeploymentCheck(true, null).runChecks(endpoint.getUrl(), List.of(), List.of()))
+        .anyMatch(
+            finding ->
+                finding.severity() == Severity.ERROR && finding.message().contains("--failover"));
+    FailoverMode.FENCED.store(connection);
+    assertThat(new DeploymentCheck(true, null).runChecks(endpoint.getUrl(), List.of(), List.of()))
         .noneMatch(finding -> finding.severity() == Severity.ERROR);
-    runSql("INSERT INTO fencecache.unlisted_standby VALUES ('silent', 'silent', '{}')");
-    // As in a record that an older format stored before the cluster had a writer endpoint.
-    runSql("UPDATE fencecache.unlisted_standby SET timeline = NULL");
     standby.crash();
 
     TestOrigin origin = startEndpointOrigin(PRIMARY_ID, Mode.PRIMARY, endpoint);
@@ -79,26 +77,19 @@ class WriterEndpointIT extends PostgresFixture {
     assertThat(replica.readText("product:2")).isNull();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void missesNoWriteAfterEndpointLeavesRunningPrimary(boolean isConfirmedByOperator)
-      throws Exception {
+  @Test
+  void missesNoWriteAfterEndpointLeavesRunningPrimary() throws Exception {
     var endpoint = registerResource(new EndpointProxy(server, true));
     TestOrigin origin =
-        startOrigin(
-            PRIMARY_ID,
-            Mode.PRIMARY,
-            List.of(new Instance(PRIMARY_ID, endpoint.getUrl(), Instance.Kind.WRITER_ENDPOINT)));
+        startOrigin(PRIMARY_ID, Mode.PRIMARY, listInstances(endpoint).subList(0, 1));
     long oldHistoryId = origin.probe().historyId();
 
     standby.runSql("SELECT pg_promote()");
-    long moveNanos = System.nanoTime();
     endpoint.setTarget(standby);
-    if (isConfirmedByOperator) {
-      // The old primary's lease expires, but the origin's connections to it stay open.
-      Thread.sleep(400);
-      standby.runSql(CONFIRM_SQL);
-    }
+    // The old primary's lease expires, but the origin's connections to it stay open.
+    Thread.sleep(400);
+    standby.runSql(CONFIRM_SQL);
+
     Connection session = registerResource(standby.openConnection());
     waitUntil(
         () -> {
@@ -116,100 +107,47 @@ class WriterEndpointIT extends PostgresFixture {
           return historyId != oldHistoryId && historyId != LogPosition.NO_HISTORY;
         });
 
-    if (!isConfirmedByOperator) {
-      assertThat(Duration.ofNanos(System.nanoTime() - moveNanos))
-          .as("delay for another origin's lease and cached DNS answer")
-          .isGreaterThanOrEqualTo(Duration.ofSeconds(3));
-    }
     standby.runSql("UPDATE product SET price = 12");
     assertThat(origin.readText("product:1")).contains("12");
   }
 
   @Test
-  void refusesProbesUntilPromotedReaderIsExcluded() throws Exception {
+  void refusesProbesUntilEndpointFollowsPromotedReader() throws Exception {
     var endpoint = registerResource(new EndpointProxy(server, true));
     TestOrigin origin = startEndpointOrigin(PRIMARY_ID, Mode.PRIMARY, endpoint);
 
-    standby.runSql("SELECT pg_promote()", CONFIRM_SQL);
+    standby.runSql("SELECT pg_promote()", CONFIRM_SQL, "UPDATE product SET price = 12");
 
-    waitUntil(() -> !origin.canProbe());
-    new FailoverCandidates(listInstances(endpoint)).excludeInstance(STANDBY_ID);
-    waitUntil(origin::canProbe);
-  }
-
-  @Test
-  void acknowledgesNoCommitUntilStoppedStandbyHasIt() throws Exception {
-    var endpoint = registerResource(new EndpointProxy(server, true));
-    TestOrigin origin = startEndpointOrigin(PRIMARY_ID, Mode.PRIMARY, endpoint);
-    waitForGuardedStandbys(1);
-    assertThat(origin.listUnlistedStandbys()).isEmpty();
-    TransactionRequest transaction = createTransaction(createWrite("product:1", null));
-
-    standby.crash();
-
-    assertThat(getOutcome(origin.startCommit(transaction))).isIn("UNAVAILABLE", "INDETERMINATE");
-    waitUntil(origin::canProbe);
-    standby.start();
-    waitUntil(() -> getOutcome(origin.startCommit(transaction)).equals("OK"));
-    server.crash();
-    standby.runSql("SELECT pg_promote()");
+    waitUntil(() -> origin.hasProblem(Problem.SECOND_PRIMARY));
+    assertThat(origin.canProbe()).isFalse();
     endpoint.setTarget(standby);
-    waitUntil(() -> canCommit(origin));
-    assertThat(origin.readText("product:1")).isNull();
-  }
-
-  @Test
-  void resumesCommitsOncePlatformDropsSlotOfStandby() throws Exception {
-    var endpoint = registerResource(new EndpointProxy(server, true));
-    TestOrigin origin = startEndpointOrigin(PRIMARY_ID, Mode.PRIMARY, endpoint);
-    waitForGuardedStandbys(1);
-    standby.crash();
-    waitUntil(() -> origin.listUnlistedStandbys().size() == 1);
-    assertThat(canCommit(origin)).isFalse();
-
-    runSql("SELECT pg_drop_replication_slot(name) FROM fencecache.unlisted_standby");
-
-    waitUntil(() -> canCommit(origin));
-  }
-
-  @Test
-  void waitsForListedReaderThatHasNoWalSender() throws Exception {
-    stopStreaming(standby);
-    waitUntil(() -> queryLong(connection, "SELECT count(*) FROM pg_stat_replication") == 0);
-    var endpoint = registerResource(new EndpointProxy(server, true));
-    TestOrigin origin = startEndpointOrigin(PRIMARY_ID, Mode.PRIMARY, endpoint);
-
-    assertThat(canCommit(origin)).isFalse();
-
-    new FailoverCandidates(listInstances(endpoint)).excludeInstance(STANDBY_ID);
-    waitUntil(() -> canCommit(origin));
-  }
-
-  @Test
-  void confirmsNoServerThatLacksAcknowledgedCommit() throws Exception {
-    LocalServer unseen = registerResource(server.createStandby(findFreePort()));
-    var endpoint = registerResource(new EndpointProxy(server, true));
-    TestOrigin origin = startEndpointOrigin(PRIMARY_ID, Mode.PRIMARY, endpoint);
-    waitUntil(() -> canCommit(origin));
-    server.crash();
-    unseen.start();
-
-    unseen.runSql("SELECT pg_promote()");
-    endpoint.setTarget(unseen);
-
-    assertThatThrownBy(() -> unseen.runSql("UPDATE product SET price = 12"))
-        .hasMessageContaining(CONFIRM_SQL);
-    unseen.runSql(CONFIRM_SQL);
     waitUntil(origin::canProbe);
+    assertThat(origin.readText("product:1")).contains("12");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"READ_ONLY", "UNPROMOTABLE_READ_ONLY"})
+  void commitsWithoutSynchronousStandbyOnlyIfReaderIsUnpromotable(Instance.Kind kind)
+      throws Exception {
+    var endpoint = registerResource(new EndpointProxy(server, true));
+    var reader = new Instance(STANDBY_ID, new JdbcUrl(standby.getUrl()), kind);
+    standby.crash();
+    waitForSenders("true", 0);
+
+    TestOrigin origin = startDefaultOrigin(List.of(listInstances(endpoint).getFirst(), reader));
+
+    assertThat(canCommit(origin)).isEqualTo(!reader.isPromotable());
   }
 
   @Test
-  void confirmsPointInTimeRestoreThatLacksAcknowledgedCommit() throws Exception {
+  void servesPointInTimeRestoreOnceItIsConfirmed() throws Exception {
     LocalServer restored = registerResource(server.createStandby(findFreePort()));
     var endpoint = registerResource(new EndpointProxy(server, true));
     TestOrigin origin = startEndpointOrigin(PRIMARY_ID, Mode.PRIMARY, endpoint);
-    waitUntil(() -> canCommit(origin));
-    long oldHistoryId = origin.getState().historyId();
+    LogPosition lost =
+        new LogPosition(
+            origin.getState().historyId(),
+            origin.commit(createWrite("product:1", null)).position());
     server.crash();
 
     Files.writeString(
@@ -219,52 +157,10 @@ class WriterEndpointIT extends PostgresFixture {
     restored.start();
     endpoint.setTarget(restored);
 
-    waitUntil(() -> origin.getState().historyId() != oldHistoryId && origin.canProbe());
-  }
-
-  @Test
-  void endsExclusionOfStalledStandbyOnceItHasCaughtUp() throws Exception {
-    var endpoint = registerResource(new EndpointProxy(server, true));
-    TestOrigin origin =
-        startOrigin(PRIMARY_ID, Mode.PRIMARY, listInstances(endpoint).subList(0, 1));
-    waitForGuardedStandbys(1);
-    waitUntil(() -> canCommit(origin));
-    long receiverPid =
-        queryLong(
-            registerResource(standby.openConnection()), "SELECT pid FROM pg_stat_wal_receiver");
-
-    runShell("kill -STOP " + receiverPid);
-    try {
-      assertThat(canCommit(origin)).isFalse();
-      runSql("UPDATE fencecache.unlisted_standby SET is_excluded = true");
-      waitUntil(() -> canCommit(origin));
-    } finally {
-      runShell("kill -CONT " + receiverPid);
-    }
-
-    waitForGuardedStandbys(1);
-  }
-
-  @Test
-  void doesNotWaitForUnpromotableReader() throws Exception {
-    TestOrigin origin =
-        startOrigin(
-            PRIMARY_ID,
-            Mode.PRIMARY,
-            List.of(
-                new Instance(
-                    PRIMARY_ID, new JdbcUrl(server.getUrl()), Instance.Kind.WRITER_ENDPOINT),
-                new Instance(
-                    STANDBY_ID,
-                    new JdbcUrl(standby.getUrl()),
-                    Instance.Kind.UNPROMOTABLE_READ_ONLY)));
-    // The scan that finds this standby has also seen the reader.
-    startStandby();
-    waitForGuardedStandbys(1);
-
-    standby.crash();
-
-    waitUntil(() -> canCommit(origin));
+    waitUntil(() -> origin.hasProblem(Problem.UNCONFIRMED));
+    restored.runSql(CONFIRM_SQL);
+    waitUntil(origin::canProbe);
+    assertThat(origin.getLineage().containsPosition(lost)).isFalse();
   }
 
   @Test
@@ -274,48 +170,17 @@ class WriterEndpointIT extends PostgresFixture {
     TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
     waitUntil(origin::canProbe);
     long oldHistoryId = origin.getState().historyId();
-    standby.runSql("SELECT pg_promote()");
+    standby.runSql("SELECT pg_promote()", CONFIRM_SQL);
     endpoint.setTarget(standby);
     waitUntil(() -> origin.canProbe() && origin.getState().historyId() != oldHistoryId);
 
     endpoint.setTarget(server);
 
-    waitUntil(
-        () ->
-            !origin.canProbe()
-                && queryLong(
-                        connection,
-                        "SELECT count(replaced_server_started_at) FROM fencecache.history")
-                    == 1);
-    assertThatThrownBy(() -> runSql("SELECT fencecache.append_batch('primary-1', 0, 0)"))
-        .hasMessageContaining("has replaced this one");
+    waitUntil(() -> origin.hasProblem(Problem.REPLACED));
+    assertThat(origin.canProbe()).isFalse();
     server.stop();
     server.start();
     waitUntil(origin::canProbe);
-  }
-
-  @Test
-  void servesNoReplacedPrimaryAfterRestartOfOrigin() throws Exception {
-    var endpoint = registerResource(new EndpointProxy(server, true));
-    TestOrigin origin =
-        startOrigin(PRIMARY_ID, Mode.PRIMARY, listInstances(endpoint).subList(0, 1));
-    waitUntil(origin::canProbe);
-    long oldHistoryId = origin.getState().historyId();
-    standby.runSql("SELECT pg_promote()", CONFIRM_SQL);
-    endpoint.setTarget(standby);
-    waitUntil(() -> origin.getState().historyId() != oldHistoryId && origin.canProbe());
-    closeResource(origin);
-
-    endpoint.setTarget(server);
-    TestOrigin restarted = registerResource(origin.restartOrigin());
-
-    waitUntil(
-        () -> {
-          assertThat(restarted.canProbe()).as("probe of the replaced primary").isFalse();
-          return queryLong(
-                  connection, "SELECT count(replaced_server_started_at) FROM fencecache.history")
-              == 1;
-        });
   }
 
   @Test

@@ -1,12 +1,10 @@
 package dev.fencecache.cli.postgres;
 
-import dev.fencecache.cli.common.ConfigOptions;
 import dev.fencecache.cli.common.Console;
 import dev.fencecache.cli.common.ExitCodes;
-import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.postgres.DeploymentCheck.Finding;
 import dev.fencecache.postgres.DeploymentCheck.Severity;
-import dev.fencecache.postgres.failover.FailoverCandidates;
+import dev.fencecache.postgres.failover.FailoverMode;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.Installer;
@@ -28,13 +26,11 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** The {@code postgres} commands. */
 @Command(
     name = "postgres",
-    description =
-        "Install, check or uninstall PostgreSQL tables and views, and manage the failover candidates.")
+    description = "Install, check or uninstall PostgreSQL tables and views.")
 public final class PostgresCommand {
   @Mixin private final Console console = new Console();
 
@@ -86,7 +82,7 @@ public final class PostgresCommand {
   }
 
   private interface Planner {
-    String planScript(Installer installer) throws SQLException;
+    String planScript(Installer installer, Connection connection) throws SQLException;
   }
 
   private interface DatabaseAction {
@@ -117,6 +113,12 @@ public final class PostgresCommand {
               description =
                   "What precedes the primary key in a key. By default, the table's name and a colon.")
           @Nullable String keyPrefix,
+      @Option(
+              names = "--failover",
+              paramLabel = "MODE",
+              description =
+                  "manual: a promoted server refuses writes until fencecache.confirm_primary(). fenced: a tool or platform stops the old primary first, and a promoted server accepts writes at once. Required once if the server has standbys.")
+          @Nullable FailoverMode failoverMode,
       @Mixin ScriptOptions options) {
     List<TableOptions> tables =
         target.tableNames.stream()
@@ -136,7 +138,14 @@ public final class PostgresCommand {
     runScript(
         target,
         options,
-        installer -> installer.planInstall(tables, views),
+        (installer, connection) -> {
+          String script = installer.planInstall(tables, views);
+          if (failoverMode != null) {
+            return script + failoverMode.createStatement();
+          }
+          FailoverMode.requireChoice(connection);
+          return script;
+        },
         "Installed",
         views.stream().map(ViewOptions::name).toList());
   }
@@ -157,7 +166,7 @@ public final class PostgresCommand {
     runScript(
         target,
         options,
-        installer -> installer.planUninstall(target.tableNames, viewNames),
+        (installer, _) -> installer.planUninstall(target.tableNames, viewNames),
         "Uninstalled",
         viewNames);
   }
@@ -204,47 +213,6 @@ public final class PostgresCommand {
         : ExitCodes.SUCCESS;
   }
 
-  @Command(
-      name = "exclude",
-      description =
-          "Declare that a standby is not the primary and will not be promoted, so that reads do not depend on it. This ends once it has restarted as a standby.")
-  void excludeInstance(
-      @Mixin ConfigOptions options,
-      @Option(
-              names = "--permanent",
-              description =
-                  "Declare that no unlisted standby with this name is ever promoted, so that no request waits for it.")
-          boolean isPermanent,
-      @Parameters(
-              paramLabel = "NODE_ID",
-              arity = "1..*",
-              description =
-                  "A replica's id, or the name that status shows for an unlisted standby.")
-          List<String> nodeIds) {
-    FailoverCandidates candidates = loadCandidates(options);
-    for (String nodeId : nodeIds) {
-      if (isPermanent) {
-        candidates.excludePermanently(nodeId);
-        console.printLine("%s is excluded. Never promote a standby with its name.", nodeId);
-      } else {
-        candidates.excludeInstance(nodeId);
-        console.printLine(
-            "%s is excluded. Do not promote it until it has restarted as a standby.", nodeId);
-      }
-    }
-  }
-
-  @Command(name = "include", description = "Make an excluded standby a failover candidate again.")
-  void includeInstance(
-      @Mixin ConfigOptions options, @Parameters(paramLabel = "NODE_ID") String nodeId) {
-    loadCandidates(options).includeInstance(nodeId);
-    console.printLine("%s is no longer excluded.", nodeId);
-  }
-
-  private static FailoverCandidates loadCandidates(ConfigOptions options) {
-    return new FailoverCandidates(PostgresConfig.loadInstances(options.loadDeployment()));
-  }
-
   private void runScript(
       TargetOptions target,
       ScriptOptions options,
@@ -256,7 +224,7 @@ public final class PostgresCommand {
         target,
         connection -> {
           var installer = new Installer(connection, options.allowedPublications);
-          String script = planner.planScript(installer);
+          String script = planner.planScript(installer, connection);
           if (options.dryRun) {
             console.printLine("%s", script.stripTrailing());
           } else {

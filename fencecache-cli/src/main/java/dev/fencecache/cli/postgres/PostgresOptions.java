@@ -91,9 +91,9 @@ public final class PostgresOptions {
     if (primaryUrl == null
         && (!standbys.listUrls().isEmpty()
             || !tableNames.isEmpty()
-            || standbys.createConfig().writerEndpoint())) {
+            || !standbys.createConfig().equals(new PostgresConfig(List.of())))) {
       throw new IllegalArgumentException(
-          "--table, --postgres-writer-endpoint and replica URLs require --postgres-url");
+          "--table, --postgres-writer-endpoint, --asynchronous-standbys and replica URLs require --postgres-url");
     }
     return Stream.concat(Stream.ofNullable(primaryUrl), standbys.listUrls().stream()).toList();
   }

@@ -3,11 +3,13 @@ package dev.fencecache.cli.postgres;
 import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.postgres.DeploymentCheck;
 import dev.fencecache.postgres.DeploymentCheck.Finding;
+import dev.fencecache.postgres.failover.AsynchronousStandbys;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -17,8 +19,7 @@ final class StandbyOptions {
       names = {"--postgres-replica-url", "--replica-url"},
       paramLabel = "JDBC_URL",
       showDefaultValue = CommandLine.Help.Visibility.NEVER,
-      description =
-          "A standby that can be promoted. Reads stop while its role is unknown. Repeatable.")
+      description = "A standby that can be promoted. Repeatable.")
   private List<String> promotableUrls = new ArrayList<>();
 
   @Option(
@@ -31,19 +32,24 @@ final class StandbyOptions {
   @Option(
       names = {"--postgres-writer-endpoint", "--writer-endpoint"},
       description =
-          "Declare that the platform moves the primary's URL to each new primary, for all hosts at once. A standby that is down then stops no reads.")
+          "Declare that the platform moves the primary's URL to each new primary, for all hosts at once.")
   private boolean hasWriterEndpoint;
+
+  @Option(
+      names = "--asynchronous-standbys",
+      paramLabel = "REASON",
+      description =
+          "Acknowledge commits while synchronous_standby_names is empty: never_promoted or accept_loss.")
+  private @Nullable AsynchronousStandbys asynchronousStandbys;
 
   PostgresConfig createConfig() {
     return new PostgresConfig(
         listInstances().stream()
-            .filter(
-                instance ->
-                    instance.kind() == Instance.Kind.UNPROMOTABLE
-                        || instance.kind() == Instance.Kind.UNPROMOTABLE_READ_ONLY)
+            .filter(instance -> !instance.isPromotable())
             .map(Instance::nodeId)
             .toList(),
-        hasWriterEndpoint);
+        hasWriterEndpoint,
+        asynchronousStandbys);
   }
 
   List<String> listUrls() {
@@ -65,9 +71,7 @@ final class StandbyOptions {
   }
 
   List<Finding> checkDeployment(String primaryUrl, List<String> tableNames) {
-    var url = new JdbcUrl(primaryUrl);
-    return hasWriterEndpoint
-        ? DeploymentCheck.checkWriterEndpoint(url, listInstances(), tableNames)
-        : DeploymentCheck.checkDeployment(url, listInstances(), tableNames);
+    return new DeploymentCheck(hasWriterEndpoint, asynchronousStandbys)
+        .runChecks(new JdbcUrl(primaryUrl), listInstances(), tableNames);
   }
 }

@@ -72,12 +72,14 @@ class PostgresCommandsIT {
         assertThat(readValue(cluster, "product:43")).contains("Chair");
 
         standby.start();
-        String warning = "Unlisted PostgreSQL standby: standby_" + ports.getPorts().getLast();
-        assertThat(
-                Polling.waitUntil(
-                    TIMEOUT,
-                    () -> cluster.runCommand("status", "--check").toString().contains(warning)))
-            .isTrue();
+        waitForWarning(cluster, "--failover fenced");
+        waitForWarning(cluster, "synchronous_standby_names is empty");
+        runPostgres("install", url).assertError(FenceCacheCommand.EXIT_USAGE, "--failover manual");
+        cluster.runCommand("up").assertError(FenceCacheCommand.EXIT_FAILURE, "--failover manual");
+        runPostgres("install", url, "--failover", "manual").assertSuccess();
+        runPostgres("install", url).assertSuccess();
+        server.changeSetting("synchronous_standby_names", "*");
+        waitUntilHealthy(cluster);
         assertThat(readValue(cluster, "product:42")).contains("Desk");
         cluster
             .runCommand("member", "add", "replica")
@@ -98,24 +100,24 @@ class PostgresCommandsIT {
           cluster.runCommand("put", "product:43", "{\"title\": \"Bench\"}").assertSuccess();
           assertThat(readValue(cluster, "product:43")).contains("Bench");
           cluster.runCommand("start", "primary-1").assertSuccess();
-          cluster.runCommand("postgres", "exclude", "replica-1").assertSuccess();
-          assertThat(runPostgres("check", url, "--replica-url", standby.getUrl()).assertSuccess())
-              .contains("node_id=replica-1 is excluded");
-          cluster.runCommand("postgres", "include", "replica-1").assertSuccess();
-          assertOutageEndsWithExclusion(cluster, client, standby);
+          assertReadsContinueWithoutStandby(cluster, client, standby);
           standby.start();
           cluster.runCommand("start", "replica-1").assertSuccess();
           server.crash();
           server.start();
           server.runSql("UPDATE product SET title = 'Stool'");
           waitForTitle(client, "Stool");
-          standby.runSql("SELECT pg_promote()", "UPDATE product SET title = 'Shelf'");
+          standby.runSql("SELECT pg_promote()");
+          waitForWarning(cluster, "SELECT fencecache.confirm_primary()");
+          standby.runSql(
+              "SELECT fencecache.confirm_primary()", "UPDATE product SET title = 'Shelf'");
           waitForTitle(client, "Shelf");
         }
         server.crash();
         cluster.runCommand("restart", "primary-1", "replica-1").assertSuccess();
         assertThat(readValue(cluster, "product:42")).contains("Shelf");
         server.start();
+        server.changeSetting("synchronous_standby_names", "");
         assertSecretIsHidden(url.substring(url.lastIndexOf('=') + 1));
       }
       runPostgres("uninstall", url).assertSuccess();
@@ -132,22 +134,33 @@ class PostgresCommandsIT {
     assertThat(results.get(2).getResult().isPresent()).isFalse();
   }
 
-  /** Restarted origins do not know the data directory of a standby that is down. */
-  private static void assertOutageEndsWithExclusion(
-      TestCluster cluster, FenceCacheClient client, LocalServer standby) throws IOException {
+  private static void assertReadsContinueWithoutStandby(
+      TestCluster cluster, FenceCacheClient client, LocalServer standby) {
     standby.crash();
     cluster.runCommand("stop", "replica-1").assertSuccess();
     cluster.runCommand("restart", "primary-1", "primary-2").assertSuccess();
-    BooleanSupplier namesRemedy =
+    waitForWarning(cluster, "confirm nothing");
+    BooleanSupplier isFresh =
         () ->
             client
                 .getAsync("product:42", ReadOptions.maxStaleness(Duration.ZERO))
-                .handle(
-                    (_, failure) -> String.valueOf(failure).contains("postgres exclude replica-1"))
+                .handle((_, failure) -> failure == null)
                 .join();
-    assertThat(Polling.waitUntil(TIMEOUT, namesRemedy)).isTrue();
-    cluster.runCommand("postgres", "exclude", "replica-1").assertSuccess();
+    assertThat(Polling.waitUntil(TIMEOUT, isFresh)).isTrue();
     assertThat(readValue(cluster, "product:42")).contains("Desk");
+  }
+
+  private static void waitForWarning(TestCluster cluster, String expectedText) {
+    BooleanSupplier hasWarning =
+        () -> cluster.runCommand("status", "--check").toString().contains(expectedText);
+    assertThat(Polling.waitUntil(TIMEOUT, hasWarning)).as(expectedText).isTrue();
+  }
+
+  private static void waitUntilHealthy(TestCluster cluster) {
+    assertThat(
+            Polling.waitUntil(
+                TIMEOUT, () -> cluster.runCommand("status", "--check").exitCode() == 0))
+        .isTrue();
   }
 
   private static void waitForTitle(FenceCacheClient client, String expectedTitle) {

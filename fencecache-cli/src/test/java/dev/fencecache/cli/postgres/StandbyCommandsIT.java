@@ -30,7 +30,8 @@ class StandbyCommandsIT extends DatabaseFixture {
   @BeforeEach
   void startStandby() throws IOException {
     server.runSql("CREATE TABLE product (id bigint PRIMARY KEY, title text)");
-    CommandResult.runCommand("postgres", "install", "--url", server.getUrl(), "--table=product")
+    CommandResult.runCommand(
+            "postgres", "install", "--url", server.getUrl(), "--table=product", "--failover=fenced")
         .assertSuccess();
     standbyPort = PortReservation.reserve(1);
     standby = server.createStandby(standbyPort.getPorts().getFirst());
@@ -38,7 +39,7 @@ class StandbyCommandsIT extends DatabaseFixture {
   }
 
   @Test
-  void addsCandidateUnderTheIdOfARemovedUnpromotableReplica() {
+  void addsPromotableReplicaUnderTheIdOfARemovedUnpromotableReplica() {
     try (TestCluster cluster = startCluster("--unpromotable-replica-url=" + standby.getUrl())) {
       cluster.runCommand("member", "remove", "replica-1").assertSuccess();
       Deployment deployment = cluster.loadDeployment();
@@ -63,8 +64,12 @@ class StandbyCommandsIT extends DatabaseFixture {
 
   @Test
   void followsThePromotionOfADrainedReplica() throws IOException {
-    try (TestCluster cluster = startCluster("--postgres-replica-url=" + standby.getUrl())) {
+    try (TestCluster cluster =
+        startCluster(
+            "--postgres-replica-url=" + standby.getUrl(), "--asynchronous-standbys=accept_loss")) {
       cluster.runCommand("member", "drain", "replica-1").assertSuccess();
+      assertThat(cluster.loadDeployment().configFile()).content().contains("\"accept_loss\"");
+      server.stop();
       standby.runSql("SELECT pg_promote()");
 
       BooleanSupplier isCommitted =
@@ -72,6 +77,8 @@ class StandbyCommandsIT extends DatabaseFixture {
       assertThat(Polling.waitUntil(Duration.ofMinutes(1), isCommitted)).isTrue();
       cluster.runCommand("member", "remove", "replica-1").assertError(1, "is the primary");
       cluster.runCommand("member", "enable", "replica-1").assertSuccess();
+    } finally {
+      server.start();
     }
   }
 

@@ -150,41 +150,6 @@ final class OriginMessageCodec {
                 in.readList(
                     Permit.MAX_DRAW_COUNT,
                     reader -> new Permit(reader.readLong(), reader.readLong()))));
-    codec.registerType(
-        42,
-        OriginMessage.StandbyStatusRequest.class,
-        (out, message) -> out.writeLong(message.callId()),
-        in -> new OriginMessage.StandbyStatusRequest(in.readLong()));
-    codec.registerType(
-        43,
-        OriginMessage.StandbyStatusReply.class,
-        (out, message) -> out.writeLong(message.callId()).writeLong(message.timeline()),
-        in -> new OriginMessage.StandbyStatusReply(in.readLong(), in.readLong()));
-    codec.registerType(
-        50,
-        OriginMessage.ExclusionRequest.class,
-        (out, message) ->
-            out.writeLong(message.callId())
-                .writeString(message.nodeId())
-                .writeLong(message.systemId())
-                .writeLong(message.timeline())
-                .writeLong(message.declarationMicros())
-                .writeLong(message.historyId())
-                .writeLong(message.position()),
-        in ->
-            new OriginMessage.ExclusionRequest(
-                in.readLong(),
-                in.readString(),
-                in.readLong(),
-                in.readLong(),
-                in.readLong(),
-                in.readLong(),
-                in.readLong()));
-    codec.registerType(
-        51,
-        OriginMessage.ExclusionReply.class,
-        (out, message) -> out.writeLong(message.callId()).writeBoolean(message.isExcluded()),
-        in -> new OriginMessage.ExclusionReply(in.readLong(), in.readBoolean()));
   }
 
   private static void writeAnswers(WireWriter out, List<@Nullable SignedAnswer> answers) {

@@ -146,36 +146,4 @@ public sealed interface OriginMessage extends Message {
    */
   record SlotRecordsReply(long callId, List<SlotRecords> results, SlotSet truncatedSlots)
       implements OriginMessage {}
-
-  /** Asks the origin of a PostgreSQL instance what that instance's data directory shows now. */
-  record StandbyStatusRequest(long callId) implements OriginMessage {}
-
-  /**
-   * The reply to a {@link StandbyStatusRequest}.
-   *
-   * @param timeline the highest timeline in the directory, or 0 unless it is that of a standby
-   */
-  record StandbyStatusReply(long callId, long timeline) implements OriginMessage {}
-
-  /**
-   * Asks an origin whether it has seen an exclusion or a commit that the promoted PostgreSQL server
-   * of {@code nodeId} lacks.
-   *
-   * @param timeline that of the last history in the server's data
-   * @param declarationMicros the time of the last exclusion of {@code nodeId} in that data, or 0
-   * @param historyId that of the last batch in the data, or 0 to skip the check of commits
-   * @param position that of the last batch
-   */
-  record ExclusionRequest(
-      long callId,
-      String nodeId,
-      long systemId,
-      long timeline,
-      long declarationMicros,
-      long historyId,
-      long position)
-      implements OriginMessage {}
-
-  /** The reply to an {@link ExclusionRequest}. */
-  record ExclusionReply(long callId, boolean isExcluded) implements OriginMessage {}
 }

@@ -1,25 +1,34 @@
 package dev.fencecache.launcher.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.postgres.DeploymentCheck;
-import dev.fencecache.postgres.failover.FailoverCandidates;
+import dev.fencecache.postgres.failover.AsynchronousStandbys;
+import dev.fencecache.postgres.failover.FailoverMode;
 import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.failover.PrimaryLocator;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration section whose presence makes PostgreSQL the database. Each origin's JDBC URL is
- * the secret {@code postgres.NODE_ID.url}. A second member of the primary group is the backup
+ * the secret {@code postgres.NODE_ID.url}. A second member of the primary group is the fallback
  * origin, which has no URL of its own.
  *
  * @param unpromotableReplicas the ids of the replicas whose standby is never made the primary
  * @param writerEndpoint whether the primary's URL is a {@link Instance.Kind#WRITER_ENDPOINT}; by
  *     default it is not
+ * @param asynchronousStandbys lets commits go on while {@code synchronous_standby_names} is empty
  */
-public record PostgresConfig(List<String> unpromotableReplicas, Boolean writerEndpoint) {
+public record PostgresConfig(
+    List<String> unpromotableReplicas,
+    Boolean writerEndpoint,
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable AsynchronousStandbys asynchronousStandbys) {
   /** The primary's origin and the fallback origin. */
   public static final int PRIMARY_GROUP_SIZE = 2;
 
@@ -30,7 +39,11 @@ public record PostgresConfig(List<String> unpromotableReplicas, Boolean writerEn
 
   /** Creates the section of a deployment without a writer endpoint. */
   public PostgresConfig(List<String> unpromotableReplicas) {
-    this(unpromotableReplicas, false);
+    this(unpromotableReplicas, false, null);
+  }
+
+  public PostgresConfig withAsynchronousStandbys(AsynchronousStandbys choice) {
+    return new PostgresConfig(unpromotableReplicas, writerEndpoint, choice);
   }
 
   /** Stores the URLs of the primary and then of the replicas, under their conventional ids. */
@@ -40,7 +53,7 @@ public record PostgresConfig(List<String> unpromotableReplicas, Boolean writerEn
     }
   }
 
-  /** Stores the URL of a new replica. It must be reachable, since probes will depend on it. */
+  /** Stores the URL of a new replica. It must lead to a standby of the primary. */
   public static void addStandby(Deployment deployment, String nodeId, String url) {
     DeploymentCheck.requireStandby(new JdbcUrl(url), findPrimary(deployment).url());
     deployment.secrets().writeSecret(formatSecretName(nodeId), url);
@@ -94,12 +107,24 @@ public record PostgresConfig(List<String> unpromotableReplicas, Boolean writerEn
 
   /** Asks the servers of {@link #loadInstances} which of them is the primary. */
   public static Instance findPrimary(Deployment deployment) {
-    return new FailoverCandidates(loadInstances(deployment)).getPrimary();
+    return PrimaryLocator.findPrimary(loadInstances(deployment));
+  }
+
+  /**
+   * Throws {@link IllegalStateException} if the cluster uses PostgreSQL, needs a choice of {@code
+   * --failover} and has none. Nodes may start while the database is down, so that is no error.
+   */
+  public static void requireFailoverMode(Deployment deployment) {
+    if (deployment.config().postgres() != null && !readUrls(deployment).isEmpty()) {
+      FailoverMode.requireChoice(loadInstances(deployment));
+    }
   }
 
   PostgresConfig withoutReplica(String nodeId) {
     return new PostgresConfig(
-        unpromotableReplicas.stream().filter(id -> !id.equals(nodeId)).toList(), writerEndpoint);
+        unpromotableReplicas.stream().filter(id -> !id.equals(nodeId)).toList(),
+        writerEndpoint,
+        asynchronousStandbys);
   }
 
   private Instance.Kind getKind(String nodeId, String primaryId) {

@@ -1,10 +1,8 @@
 package dev.fencecache.launcher.node;
 
-import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.ByteSize;
-import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.postgres.ConfigurationCheck;
 import dev.fencecache.postgres.PostgresAdapter;
@@ -13,8 +11,7 @@ import dev.fencecache.store.StoreNode;
 import dev.fencecache.store.instance.StoreSettings;
 import dev.fencecache.store.raft.RaftSettings;
 import java.time.Duration;
-import java.util.List;
-import java.util.stream.Stream;
+import java.util.Objects;
 
 /** Starts the server for a member's role. */
 final class RoleFactory {
@@ -45,8 +42,9 @@ final class RoleFactory {
                 new ConfigurationCheck(
                     environment.getConfig().publishedVersion(),
                     environment.createSigner().computeClusterHash(),
-                    environment.getConfig().clusterId()));
-    var stateFile = new FailoverStateFile(environment.dataDirectory());
+                    environment.getConfig().clusterId()))
+            .withAsynchronousStandbys(
+                Objects.requireNonNull(environment.getConfig().postgres()).asynchronousStandbys());
     var adapter =
         environment
             .runtime()
@@ -55,23 +53,14 @@ final class RoleFactory {
                     new PostgresAdapter(
                         environment.runtime(),
                         settings,
-                        nodeId -> environment.getConfig().getMember(nodeId).toMember(),
-                        () -> listOrigins(environment),
-                        stateFile));
+                        nodeId -> environment.getConfig().getMember(nodeId).toMember()));
     environment.runtime().execute(adapter::start);
     return new OriginServer.Instance(
         adapter.getDatabase(),
-        adapter::wrapHandler,
+        handler -> handler,
         _ -> {},
         adapter::isOptionalForStartup,
         adapter::close);
-  }
-
-  private static List<Member> listOrigins(NodeEnvironment environment) {
-    return Stream.of(Role.PRIMARY_GROUP, Role.REPLICA)
-        .flatMap(role -> environment.getConfig().getMembers(role).stream())
-        .map(MemberConfig::toMember)
-        .toList();
   }
 
   static OriginServer.Instance adaptStore(StoreNode store) {

@@ -1,15 +1,13 @@
 package dev.fencecache.launcher.status;
 
 import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.postgres.failover.Problem;
 import dev.fencecache.server.admin.KeyStatistics;
 import dev.fencecache.server.admin.NodeStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -52,9 +50,17 @@ public record ClusterStatus(
                 + name
                 + ". Run \"postgres check\"");
       }
-      addStandbyWarnings(warnings, primary);
     }
-    addCandidateWarning(warnings, current);
+    for (Problem problem : Problem.values()) {
+      List<String> ids =
+          nodes.stream()
+              .map(NodeSummary::id)
+              .filter(id -> hasProblem(current.get(id), problem))
+              .toList();
+      if (!ids.isEmpty()) {
+        warnings.add("On " + String.join(", ", ids) + ", " + problem.getDescription());
+      }
+    }
     addWarning(warnings, "Not serving", nodes, node -> !node.state().equals(NodeSummary.SERVING));
     addWarning(
         warnings,
@@ -87,38 +93,8 @@ public record ClusterStatus(
     return new ClusterStatus(primary == null ? null : primary.id(), warnings, nodes, keys);
   }
 
-  private static void addStandbyWarnings(List<String> warnings, NodeStatus primary) {
-    List<String> disconnectedNames =
-        primary.listLabelValues("postgres_disconnected_standby", "name");
-    if (!disconnectedNames.isEmpty()) {
-      warnings.add(
-          ("Reads are stopped, because a PostgreSQL standby may have been promoted. If no other"
-                  + " server is the primary, run \"postgres exclude %s\"")
-              .formatted(String.join(" ", disconnectedNames)));
-    }
-    for (String name : primary.listLabelValues("postgres_unlisted_standby", "name")) {
-      if (!disconnectedNames.contains(name)) {
-        warnings.add(
-            ("Unlisted PostgreSQL standby: %1$s. Reads will stop when its connection ends; add it with"
-                    + " \"member add replica\", or if it is never promoted run \"postgres exclude --permanent %1$s\"")
-                .formatted(name));
-      }
-    }
-  }
-
-  private static void addCandidateWarning(List<String> warnings, Map<String, NodeStatus> statuses) {
-    var candidatesByNodeId = new TreeMap<String, Set<String>>();
-    statuses.forEach(
-        (nodeId, status) ->
-            candidatesByNodeId.put(
-                nodeId,
-                new TreeSet<>(status.listLabelValues("postgres_failover_candidate", "name"))));
-    candidatesByNodeId.values().removeIf(Set::isEmpty);
-    if (Set.copyOf(candidatesByNodeId.values()).size() > 1) {
-      warnings.add(
-          "The origins list different failover candidates; update the older files and restart their nodes: "
-              + candidatesByNodeId);
-    }
+  private static boolean hasProblem(@Nullable NodeStatus status, Problem problem) {
+    return status != null && status.getMetric(Problem.METRIC_NAME, "cause", problem.getLabel()) > 0;
   }
 
   private static boolean isStoreFull(@Nullable NodeStatus status) {

@@ -109,22 +109,19 @@ class ClusterStatusTest {
   }
 
   @Test
-  void warnsOfOriginsWithDifferentFailoverCandidates() {
-    String primaryKey = "postgres_failover_candidate{name=primary-1}";
-    String replicaKey = "postgres_failover_candidate{name=replica-1}";
+  void namesCauseAndRemedyOfPostgresProblemWithoutPrimary() {
+    String key = "postgres_problem{cause=unconfirmed}";
     var statuses = new HashMap<String, NodeStatus>();
-    statuses.put("cache-1", createStatus(1, 1000, Map.of()));
-    statuses.put("primary-1", createStatus(2, 1000, Map.of(primaryKey, 1.0, replicaKey, 1.0)));
-    statuses.put("primary-2", statuses.get("primary-1"));
+    statuses.put("primary-1", createStatus(2, 1000, Map.of(key, 0.0)));
     assertThat(ClusterStatus.of(MEMBERS, statuses, statuses, KeyStatistics.EMPTY).warnings())
-        .noneMatch(warning -> warning.contains("candidates"));
+        .noneMatch(warning -> warning.contains("PostgreSQL"));
 
-    statuses.put("primary-2", createStatus(3, 1000, Map.of(primaryKey, 1.0)));
+    statuses.put("primary-1", createStatus(2, 1000, Map.of(key, 1.0)));
 
     assertThat(ClusterStatus.of(MEMBERS, statuses, statuses, KeyStatistics.EMPTY).warnings())
         .anyMatch(
             warning ->
-                warning.endsWith("{primary-1=[primary-1, replica-1], primary-2=[primary-1]}"));
+                warning.startsWith("On primary-1, ") && warning.contains("confirm_primary()"));
   }
 
   private static NodeStatus createStatus(long pid, long uptimeMillis, Map<String, Double> metrics) {

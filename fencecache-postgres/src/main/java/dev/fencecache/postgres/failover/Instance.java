@@ -39,8 +39,13 @@ public record Instance(String nodeId, JdbcUrl url, Kind kind) {
     this(nodeId, url, promotable ? Kind.PROMOTABLE : Kind.UNPROMOTABLE);
   }
 
-  /** Returns whether the primary needs evidence that this instance has not replaced it. */
+  /** Returns whether the deployment may make this instance's server the primary. */
   public boolean isPromotable() {
-    return kind == Kind.PROMOTABLE;
+    return kind != Kind.UNPROMOTABLE && kind != Kind.UNPROMOTABLE_READ_ONLY;
+  }
+
+  /** Returns whether an origin may serve the primary at this URL. */
+  public boolean canServeAsPrimary() {
+    return kind == Kind.PROMOTABLE || kind == Kind.WRITER_ENDPOINT;
   }
 }

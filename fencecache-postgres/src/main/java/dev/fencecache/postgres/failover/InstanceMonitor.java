@@ -1,368 +1,194 @@
 package dev.fencecache.postgres.failover;
 
-import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.runtime.ClockReading;
 import dev.fencecache.core.runtime.NodeContext;
-import dev.fencecache.core.runtime.Timer;
+import dev.fencecache.postgres.failover.Observation.Failure;
+import dev.fencecache.postgres.failover.Observation.Reply;
+import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
+import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Objects;
-import java.util.function.LongConsumer;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks the role of one instance. It queries the server, and reads its data directory while the
- * server is slow or down. A failure to connect is no evidence, because a server can be promoted,
- * written to and stopped between any two attempts. Confined to the event loop.
+ * Polls every listed instance, and adds the results to the {@link Observations}. Confined to the
+ * event loop, except for {@link #removeListener} and {@link #close}.
  */
-final class InstanceMonitor implements AutoCloseable {
-  private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration MAX_PROBE_INTERVAL = Duration.ofSeconds(5);
-  private static final Duration SLOW_QUERY_TIME = Duration.ofMillis(20);
+public final class InstanceMonitor implements AutoCloseable {
+  static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
-  /**
-   * One answer of the server.
-   *
-   * @param roles of a standby, as of its start or of a later query that needed them
-   */
-  private record Reply(
-      ServerStatus status,
-      @Nullable DataDirectory directory,
-      StoredRoles roles,
-      @Nullable String candidateSnapshot) {
-    Reply(ServerStatus status, @Nullable DataDirectory directory, StoredRoles roles) {
-      this(status, directory, roles, null);
-    }
+  /** A poll of an endpoint includes a login. */
+  private static final Duration ENDPOINT_TIMEOUT = Duration.ofSeconds(2);
+
+  /** While calls use an endpoint, {@link #renewEndpointLease} polls it more often. */
+  private static final Duration IDLE_ENDPOINT_INTERVAL = Duration.ofSeconds(1);
+
+  private static final String PRIMARY_QUERY =
+      Sql.wrapInTransaction(
+          "SELECT *, fencecache.needs_confirmation() FROM (%s) server"
+              .formatted(PrimaryStatus.QUERY),
+          "lock_timeout=100ms");
+
+  /** Runs after each observation has been added. */
+  public interface Listener {
+    /**
+     * Handles a poll of {@code instance}.
+     *
+     * @param replacedNanos the connections from before this time lead to a server that has since
+     *     restarted or been replaced
+     */
+    void onObservation(Instance instance, Observation observation, long replacedNanos);
   }
-
-  private record Waiter(long requestNumber, LongConsumer handler) {}
 
   private final NodeContext context;
-  private final Instance instance;
-  private final SqlExecutor executor;
-  private final DirectoryReader directoryReader;
-  private final FailoverState.Store stateStore;
-  private final String instanceKey;
+  private final Observations observations;
+  private final List<Poller> pollers;
+  private final List<Listener> listeners = new CopyOnWriteArrayList<>();
 
-  // Invariant: a check that began at requestNumber=n completes only the waiters up to n.
-  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-  private long requestNumber;
-  private long probedUntilNanos;
-
-  /** Survives failures, so that a promoted server stays promoted until it replies otherwise. */
-  private @Nullable Reply lastReply;
-
-  /** Survives later replies, because a copy can take over the URL of a promoted server. */
-  private @Nullable ServerStatus highestStatus;
-
-  /** That of the last position that was passed to {@link #hasFlushed}. */
-  private volatile @Nullable String expectedPrimaryStartTime;
-
-  private @Nullable String queryFailure;
-  private long completedQueryStartNanos;
-  private long replacedServerNanos;
-  private boolean isQuerying;
-  private boolean isQuerySlow;
-  private boolean isReadingDirectory;
-
-  private @Nullable Exclusion exclusion;
-  private boolean hasFailedWhileExcluded;
-  private boolean hasReturned;
-
-  InstanceMonitor(
-      NodeContext context, Instance instance, Member origin, FailoverState.Store stateStore) {
+  public InstanceMonitor(NodeContext context, List<Instance> instances) {
     this.context = context;
-    this.instance = instance;
-    this.stateStore = stateStore;
-    this.instanceKey = instance.nodeId() + "@" + instance.url();
-    this.executor = new SqlExecutor(instance.url(), SOCKET_TIMEOUT, context);
-    this.directoryReader = new DirectoryReader(context, origin);
-    this.completedQueryStartNanos = context.getClock().readNanos();
-    this.probedUntilNanos = context.getClock().readNanos();
-    this.replacedServerNanos = context.getClock().readNanos();
+    this.observations = new Observations(instances);
+    this.pollers = instances.stream().map(Poller::new).toList();
   }
 
-  Instance getInstance() {
-    return instance;
+  public Observations getObservations() {
+    return observations;
   }
 
-  SqlExecutor getExecutor() {
-    return executor;
+  public void start() {
+    pollInstances();
+    context.scheduleRepeating(POLL_INTERVAL.toNanos(), () -> pollers.forEach(Poller::pollIfDue));
   }
 
-  DirectoryReader getDirectoryReader() {
-    return directoryReader;
+  public void addListener(Listener listener) {
+    listeners.add(listener);
   }
 
-  /** Returns the last reply's status, even if later queries have failed. */
-  @Nullable ServerStatus findLastStatus() {
-    return lastReply == null ? null : lastReply.status;
-  }
-
-  /** Returns the reply with the highest timeline since the last call or declared exclusion. */
-  @Nullable ServerStatus takeHighestStatus() {
-    ServerStatus status = highestStatus;
-    highestStatus = null;
-    return status;
+  public void removeListener(Listener listener) {
+    listeners.remove(listener);
   }
 
   /**
-   * Returns a time until which the URL led to a server that has since restarted or been replaced.
+   * Makes a poll of each instance start after this call, as soon as the one in flight has ended.
    */
-  long getReplacedServerNanos() {
-    return replacedServerNanos;
+  public void pollInstances() {
+    pollers.forEach(Poller::requestPoll);
   }
 
-  /** Returns why the last query failed, or null if it succeeded. */
-  @Nullable String getQueryFailure() {
-    return queryFailure;
-  }
-
-  void setExclusion(@Nullable Exclusion newExclusion) {
-    if (!Objects.equals(exclusion, newExclusion)) {
-      exclusion = newExclusion;
-      hasFailedWhileExcluded = false;
-      hasReturned = false;
-      if (newExclusion != null && newExclusion.isDeclared() && !newExclusion.isEnding()) {
-        highestStatus = null;
-        lastReply = queryFailure == null ? lastReply : null;
+  /** Polls a writer endpoint before the last poll is too old for a call. */
+  public void renewEndpointLease() {
+    for (Poller poller : pollers) {
+      if (poller.isEndpoint && poller.startedAt.isOlderThan(POLL_INTERVAL, context.getClock())) {
+        poller.startPoll();
       }
     }
   }
 
-  @Nullable Exclusion getExclusion() {
-    return exclusion;
-  }
-
-  /**
-   * Returns whether the server answers as a standby after a restart or an outage under its
-   * exclusion.
-   */
-  boolean hasReturned() {
-    return hasReturned && queryFailure == null;
-  }
-
-  boolean isCandidate() {
-    return instance.isPromotable() && (exclusion == null || exclusion.isEnding());
-  }
-
-  /** Returns the timeline on which the last query found a standby, or 0. */
-  long getRepliedStandbyTimeline() {
-    ServerStatus status = findStatus();
-    return status != null && status.isStandby() ? status.timeline() : 0;
-  }
-
-  /** Returns the result of the last query, or null if it failed. */
-  @Nullable ServerStatus findStatus() {
-    return lastReply == null || queryFailure != null ? null : lastReply.status;
-  }
-
-  /**
-   * Returns whether its last history is its own. It can then have writes that the primary lacks on
-   * any timeline, because two promotions can choose one number.
-   */
-  boolean wasPrimary() {
-    return lastReply != null && hasOwnHistory(lastReply);
-  }
-
-  /**
-   * Returns whether the standby has the primary's WAL up to {@code position}. Other WAL can have
-   * the same timeline and LSN, so it must also have replayed the start of a history of that
-   * primary.
-   */
-  boolean hasFlushed(WalPosition position) {
-    expectedPrimaryStartTime = position.startTime();
-    return lastReply != null
-        && position.startTime().equals(lastReply.roles.primaryStartTime())
-        && lastReply.status.hasFlushed(position);
-  }
-
-  /** Returns the exclusions in the server's last answer, which can precede this origin's start. */
-  @Nullable ExclusionSnapshot findExclusionSnapshot() {
-    return stateStore.getState().exclusionsByInstance().get(instanceKey);
-  }
-
-  /** Thread-safe. */
-  String getCandidateSnapshot() {
-    return stateStore.getState().candidatesByInstance().getOrDefault(instanceKey, "");
-  }
-
-  /** Returns the last reply's roles, even if later queries have failed. */
-  StoredRoles getLastRoles() {
-    return lastReply == null ? StoredRoles.NONE : lastReply.roles;
-  }
-
-  boolean hasCompletedQueryStartedAfter(long nanos) {
-    return completedQueryStartNanos - nanos > 0;
-  }
-
-  boolean hasCompletedQuery() {
-    return lastReply != null || queryFailure != null;
-  }
-
-  /**
-   * Passes to {@code handler} the timeline on which the instance was a standby at a moment after
-   * this call, or 0 if there is no evidence that it was one.
-   */
-  void fetchStandbyTimeline(LongConsumer handler) {
-    probedUntilNanos = context.getClock().readNanos() + MAX_PROBE_INTERVAL.toNanos();
-    waiters.add(new Waiter(++requestNumber, handler));
-    startChecks();
-  }
-
-  void startQuery() {
-    if (isQuerying) {
-      return;
-    }
-    isQuerying = true;
-    long startNumber = requestNumber;
-    long startNanos = context.getClock().readNanos();
-    Exclusion startExclusion = exclusion;
-    Reply previous = lastReply;
-    Timer slowTimer =
-        context.schedule(
-            SLOW_QUERY_TIME.toNanos(),
-            () -> {
-              isQuerySlow = true;
-              startChecks();
-            });
-    executor.submitTask(
-        connection -> queryServer(connection, previous),
-        /* isProbeTask= */ startNanos - probedUntilNanos < 0,
-        reply -> {
-          if (previous != null && !previous.status.startTime().equals(reply.status.startTime())) {
-            replacedServerNanos = completedQueryStartNanos;
-          }
-          if (instance.kind() == Instance.Kind.WRITER_ENDPOINT && reply.status.isStandby()) {
-            // Only a new connection finds the server to which the endpoint has moved.
-            executor.abortConnectionsOpenedBefore(context.getClock().readNanos());
-          }
-          if (highestStatus == null
-              || highestStatus.systemId() != reply.status.systemId()
-              || reply.status.isPromotedFrom(highestStatus.timeline())) {
-            highestStatus = reply.status;
-          }
-          lastReply = reply;
-          if (previous == null || !previous.roles.equals(reply.roles)) {
-            saveExclusions(reply);
-          }
-          if (reply.candidateSnapshot != null) {
-            stateStore.saveState(
-                stateStore.getState().withCandidates(instanceKey, reply.candidateSnapshot));
-          }
-          queryFailure = null;
-          directoryReader.setDirectory(reply.directory);
-          hasReturned =
-              exclusion != null
-                  && exclusion.equals(startExclusion)
-                  && reply.status.isStandby()
-                  && !wasPrimary()
-                  && (hasFailedWhileExcluded
-                      || !reply.status.startTime().equals(exclusion.startTime()));
-          completeWaiters(startNumber, reply.status.isStandby() ? reply.status.timeline() : 0);
-          finishQuery(slowTimer, startNanos);
-        },
-        exception -> {
-          queryFailure = Sql.describeFailure(exception);
-          hasFailedWhileExcluded = exclusion != null;
-          finishQuery(slowTimer, startNanos);
-        });
-  }
-
-  /** Thread-safe. */
   @Override
   public void close() {
-    executor.close();
+    pollers.forEach(poller -> poller.executor.close());
   }
 
-  /** Runs on a JDBC thread. A restarted server can have another data directory. */
-  private Reply queryServer(Connection connection, @Nullable Reply previous) throws SQLException {
-    ServerStatus status = ServerStatus.fetch(connection);
-    if (!status.isStandby()) {
-      return queryPrimary(connection, status, previous);
-    }
-    if (previous == null || !previous.status.startTime().equals(status.startTime())) {
-      return new Reply(status, DataDirectory.find(connection), StoredRoles.load(connection));
-    }
-    String expectedStartTime = expectedPrimaryStartTime;
-    boolean needsRoles =
-        hasOwnHistory(previous)
-            || (expectedStartTime != null
-                && !expectedStartTime.equals(previous.roles.primaryStartTime()));
-    return new Reply(
-        status, previous.directory, needsRoles ? StoredRoles.load(connection) : previous.roles);
-  }
-
-  private Reply queryPrimary(Connection connection, ServerStatus status, @Nullable Reply previous)
+  /** Runs on a JDBC thread. */
+  private static Reply fetchReply(Connection connection, ClockReading startedAt)
       throws SQLException {
-    StoredRoles roles = previous == null ? StoredRoles.NONE : previous.roles;
+    ServerStatus status = ServerStatus.fetch(connection);
+    Row row = status.isStandby() || !status.isInstalled() ? null : findPrimaryRow(connection);
+    return row == null
+        ? new Reply(startedAt, status, null, false)
+        : new Reply(
+            startedAt, status, PrimaryStatus.decodeRow(row), row.isTrue("needs_confirmation"));
+  }
+
+  /** A locked, outdated or empty table must not hide that the server accepts writes. */
+  private static @Nullable Row findPrimaryRow(Connection connection) throws SQLException {
     try {
-      roles = StoredRoles.load(connection);
-      return new Reply(
-          status,
-          null,
-          roles,
-          roles.equals(StoredRoles.NONE) ? null : CandidateSnapshot.fetchJson(connection));
+      return Sql.queryRows(connection, PRIMARY_QUERY).stream().findFirst().orElse(null);
     } catch (SQLException e) {
-      // A locked table must not hide that the server accepts writes.
       Sql.runStatements(connection, "ROLLBACK");
-      return new Reply(status, null, roles);
+      return null;
     }
   }
 
-  private void saveExclusions(Reply reply) {
-    if (!reply.roles.equals(StoredRoles.NONE)) {
-      stateStore.saveState(
-          stateStore
-              .getState()
-              .withExclusions(instanceKey, ExclusionSnapshot.of(reply.status, reply.roles)));
-    }
-  }
+  private final class Poller {
+    private final Instance instance;
+    private final boolean isEndpoint;
+    private final SqlExecutor executor;
 
-  private boolean hasOwnHistory(Reply reply) {
-    return instance.nodeId().equals(reply.roles.primaryId());
-  }
+    /** The start of the latest poll. */
+    private ClockReading startedAt = ClockReading.of(context.getClock());
 
-  private void finishQuery(Timer slowTimer, long startNanos) {
-    slowTimer.cancel();
-    completedQueryStartNanos = startNanos;
-    isQuerying = false;
-    isQuerySlow = false;
-    startChecks();
-  }
+    private long replacedNanos = startedAt.nanos();
+    private boolean isPolling;
+    private boolean isRequested;
 
-  /** Only the periodic queries reconnect to a server that is down. */
-  private void startChecks() {
-    if (waiters.isEmpty()) {
-      return;
+    Poller(Instance instance) {
+      this.instance = instance;
+      isEndpoint = instance.kind() == Instance.Kind.WRITER_ENDPOINT;
+      executor =
+          new SqlExecutor(instance.url(), isEndpoint ? ENDPOINT_TIMEOUT : POLL_TIMEOUT, context);
+      if (isEndpoint) {
+        executor.stopPooling();
+      }
     }
-    if (queryFailure == null) {
-      startQuery();
-    }
-    if ((queryFailure != null || isQuerySlow) && !isReadingDirectory) {
-      isReadingDirectory = true;
-      long startNumber = requestNumber;
-      directoryReader.readTimeline(timeline -> finishDirectoryRead(startNumber, timeline));
-    }
-  }
 
-  private void finishDirectoryRead(long startNumber, long timeline) {
-    isReadingDirectory = false;
-    if (timeline != 0 || queryFailure != null) {
-      completeWaiters(startNumber, timeline);
-    } else {
-      // The query in flight decides.
-      isQuerySlow = false;
+    void pollIfDue() {
+      ServerStatus status = observations.findStatus(instance.nodeId());
+      if (!isEndpoint
+          || status == null
+          || status.isStandby()
+          || startedAt.isOlderThan(IDLE_ENDPOINT_INTERVAL, context.getClock())) {
+        startPoll();
+      }
     }
-    startChecks();
-  }
 
-  private void completeWaiters(long startNumber, long timeline) {
-    while (!waiters.isEmpty() && waiters.getFirst().requestNumber <= startNumber) {
-      waiters.removeFirst().handler.accept(wasPrimary() ? 0 : timeline);
+    void requestPoll() {
+      isRequested = true;
+      startPoll();
+    }
+
+    void startPoll() {
+      if (isPolling) {
+        return;
+      }
+      isPolling = true;
+      isRequested = false;
+      ClockReading pollStart = ClockReading.of(context.getClock());
+      startedAt = pollStart;
+      executor.submitTask(
+          connection -> fetchReply(connection, pollStart),
+          this::finishPoll,
+          exception ->
+              finishPoll(
+                  new Failure(
+                      pollStart,
+                      Sql.describeFailure(exception),
+                      exception instanceof SQLTimeoutException
+                          || exception.getCause() instanceof SocketTimeoutException)));
+    }
+
+    private void finishPoll(Observation observation) {
+      Observation previous = observations.findObservation(instance.nodeId());
+      ServerStatus previousStatus = observations.findLastStatus(instance.nodeId());
+      if (previous != null
+          && previousStatus != null
+          && observation instanceof Reply reply
+          && !reply.status().startTime().equals(previousStatus.startTime())) {
+        replacedNanos = previous.startedAt().nanos();
+      }
+      observations.addObservation(instance, observation);
+      isPolling = false;
+      listeners.forEach(listener -> listener.onObservation(instance, observation, replacedNanos));
+      if (isRequested) {
+        startPoll();
+      }
     }
   }
 }

@@ -7,7 +7,6 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -41,13 +40,20 @@ final class SchemaFiles {
 
   /** The functions that only older formats have. */
   private static final List<String> FORMER_FUNCTIONS =
-      List.of("compute_fingerprint", "get_max_write_count", "read_batches");
+      List.of(
+          "compute_fingerprint",
+          "get_max_write_count",
+          "read_batches",
+          "check_ddl",
+          "create_ddl_trigger",
+          "guards_all_changes",
+          "has_ddl_trigger",
+          "plan_truncate_triggers",
+          "restore_candidates",
+          "store_roles");
 
   private static final Pattern CREATE_STATEMENT =
       Pattern.compile("CREATE [A-Z ]+ fencecache\\.(\\w+)");
-
-  /** Names a file in {@code fragments}: code that the event triggers need and may not call. */
-  private static final Pattern INCLUDE_DIRECTIVE = Pattern.compile("INCLUDE\\(([a-z-]+\\.sql)\\)");
 
   /** Matches what {@code pg_identify_object} prints for our objects. Users can add others. */
   private static final String OWN_IDENTITY_PATTERN = createOwnIdentityPattern();
@@ -66,13 +72,9 @@ final class SchemaFiles {
     return FUNCTION_FILES.stream().map(SchemaFiles::readFile).toList();
   }
 
-  /** Returns the file with its fragments and the value of {@code OWN_IDENTITY_PATTERN}. */
+  /** Returns the file with the value of {@code OWN_IDENTITY_PATTERN}. */
   static String readFile(String fileName) {
-    return INCLUDE_DIRECTIVE
-        .matcher(readResource(fileName))
-        .replaceAll(
-            match -> Matcher.quoteReplacement(readFile("fragments/" + match.group(1)).strip()))
-        .replace("OWN_IDENTITY_PATTERN", OWN_IDENTITY_PATTERN);
+    return readResource(fileName).replace("OWN_IDENTITY_PATTERN", OWN_IDENTITY_PATTERN);
   }
 
   private static String createOwnIdentityPattern() {

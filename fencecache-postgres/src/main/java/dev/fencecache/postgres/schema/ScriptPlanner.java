@@ -105,7 +105,6 @@ final class ScriptPlanner {
       if (!requested.isEmpty()) {
         parts.add(
             "SELECT fencecache.require_no_shadowed_table(), fencecache.grant_statistics_access();\n");
-        parts.add("SELECT fencecache.create_ddl_trigger();\n");
       }
       parts.addAll(triggerStatements);
       parts.add("SELECT fencecache.update_truncate_triggers();\n");

@@ -134,7 +134,6 @@ BEGIN
     SELECT format('ALTER %s %s OWNER TO %I', o.type, o.identity, owner_name)
       FROM (SELECT tableoid, oid, relnamespace, relowner FROM pg_class WHERE relkind IN ('r', 'S', 'v')
             UNION ALL SELECT tableoid, oid, pronamespace, proowner FROM pg_proc
-                       WHERE oid NOT IN (SELECT evtfoid FROM pg_event_trigger)  -- See create_ddl_trigger.
             UNION ALL SELECT 'pg_type'::regclass, reltype, relnamespace, relowner FROM pg_class WHERE relkind = 'c'
            ) objects (class_id, object_id, schema_id, owner_id), pg_identify_object(class_id, object_id, 0) o
      WHERE schema_id = 'fencecache'::regnamespace AND pg_get_userbyid(owner_id) <> owner_name
@@ -148,7 +147,7 @@ BEGIN
   PERFORM fencecache.store_schema_state();
 END $$;
 
--- Origins need this role to see the acknowledgements of an unlisted standby.
+-- Origins need this role to see what the standbys have flushed.
 CREATE OR REPLACE FUNCTION fencecache.grant_statistics_access() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   IF NOT pg_has_role('pg_read_all_stats', 'USAGE') THEN

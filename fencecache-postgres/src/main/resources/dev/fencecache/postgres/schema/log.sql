@@ -43,7 +43,7 @@ END $$;
 -- so those writes are durable even if their own commits were asynchronous. The parameters are those
 -- of assign_history. Needs READ COMMITTED.
 CREATE OR REPLACE FUNCTION fencecache.append_batch(
-  node_id text, known_history_id bigint, known_position bigint, known_version_base bigint = 0)
+  known_history_id bigint, known_position bigint, known_version_base bigint = 0)
 RETURNS fencecache.batch LANGUAGE plpgsql SET enable_sort = off SET jit = off AS $$
 DECLARE
   max_page_count CONSTANT integer := 400;
@@ -74,7 +74,7 @@ BEGIN
      FROM (SELECT write_number FROM fencecache.outbox
             WHERE exceeds_sequence AND write_number > (SELECT fencecache.get_odd_number())
             ORDER BY write_number DESC LIMIT 1) highest;
-  appended := fencecache.assign_history(appended, head, node_id, known_history_id, known_position, known_version_base);
+  appended := fencecache.assign_history(appended, head, known_history_id, known_position, known_version_base);
 
   IF NOT appended.is_every_key THEN
     write_count := (SELECT count(*) FROM fencecache.list_writes(head.snapshot, appended.snapshot));

@@ -2,10 +2,7 @@ package dev.fencecache.workload.postgres;
 
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.launcher.config.Deployment;
-import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.launcher.process.Signals;
-import dev.fencecache.postgres.failover.FailoverCandidates;
-import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.local.LocalServer;
@@ -23,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /**
@@ -30,6 +28,8 @@ import java.util.stream.Stream;
  * faults and {@code wipe} affect only the origin.
  */
 final class PostgresNode implements ManagedProcess {
+  private static final Duration PROMOTION_DETECTION_TIME = Duration.ofMillis(500);
+
   private static final String HISTORY_QUERY =
       "SELECT history_id FROM fencecache.batch ORDER BY position DESC LIMIT 1";
 
@@ -121,7 +121,9 @@ final class PostgresNode implements ManagedProcess {
       long lossStartMicros =
           promoteServer(
               connection, clock, () -> SqlWriter.redirectWriters(deployment, server.getUrl()));
-      excludeOtherStandbys(oldPrimaryUrl);
+      // The old primary keeps running, so its origin must have seen the promotion by now.
+      LockSupport.parkNanos(PROMOTION_DETECTION_TIME.toNanos());
+      Sql.runStatements(connection, "SELECT fencecache.confirm_primary()");
       return Stream.concat(
               Stream.of(new EndedHistory(historyId, lossStartMicros)),
               findHistoryId(oldPrimaryUrl)
@@ -160,19 +162,6 @@ final class PostgresNode implements ManagedProcess {
     onPromotion.run();
     return clock.readMicros()
         - Sql.queryRow(connection, REPLAY_AGE_QUERY, checkpointSeconds).getLong("age_micros");
-  }
-
-  /** They still follow the old primary, and commits would wait for them. */
-  private void excludeOtherStandbys(JdbcUrl oldPrimaryUrl) {
-    List<Instance> instances =
-        PostgresConfig.loadInstances(deployment).stream()
-            .filter(instance -> !instance.url().toString().equals(oldPrimaryUrl.toString()))
-            .toList();
-    var candidates = new FailoverCandidates(instances);
-    instances.stream()
-        .map(Instance::nodeId)
-        .filter(nodeId -> !nodeId.equals(candidates.getPrimary().nodeId()))
-        .forEach(candidates::excludeInstance);
   }
 
   private static Optional<Long> findHistoryId(JdbcUrl url) {

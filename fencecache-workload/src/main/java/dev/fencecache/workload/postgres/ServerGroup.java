@@ -6,6 +6,7 @@ import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.launcher.process.OwnedProcesses;
+import dev.fencecache.postgres.failover.AsynchronousStandbys;
 import dev.fencecache.postgres.local.LocalServer;
 import dev.fencecache.postgres.local.Programs;
 import dev.fencecache.transport.PortReservation;
@@ -93,7 +94,8 @@ public final class ServerGroup implements AutoCloseable {
   }
 
   static ClusterConfig.Builder selectPostgres(ClusterConfig.Builder settings) {
-    return settings.postgres(new PostgresConfig(List.of()));
+    return settings.postgres(
+        new PostgresConfig(List.of()).withAsynchronousStandbys(AsynchronousStandbys.ACCEPT_LOSS));
   }
 
   /** Creates, without starting it, a cluster with an origin for each server. */
