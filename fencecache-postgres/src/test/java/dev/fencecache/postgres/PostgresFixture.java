@@ -9,15 +9,15 @@ import dev.fencecache.postgres.local.LocalServer;
 import dev.fencecache.postgres.local.Programs;
 import dev.fencecache.postgres.schema.Installer;
 import dev.fencecache.postgres.schema.TableOptions;
+import dev.fencecache.transport.PortReservation;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -31,6 +31,10 @@ abstract class PostgresFixture {
   static final double READS_PER_SECOND = 1e6;
   static final String PRIMARY_ID = "primary-1";
   static final String CONFIRM_SQL = "SELECT fencecache.confirm_primary()";
+
+  private static final int PORT_COUNT = 63;
+  private static final PortReservation PORTS = PortReservation.reserve(PORT_COUNT);
+  private static final AtomicInteger NEXT_PORT_INDEX = new AtomicInteger();
 
   @AutoClose static LocalServer server;
 
@@ -84,10 +88,8 @@ abstract class PostgresFixture {
     }
   }
 
-  static int findFreePort() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
+  static int findFreePort() {
+    return PORTS.getPorts().get(NEXT_PORT_INDEX.getAndIncrement() % PORT_COUNT);
   }
 
   static Instance createInstance(String nodeId, LocalServer target) {

@@ -140,6 +140,7 @@ class StandbyLossIT extends PostgresFixture {
   @Test
   void reportsStandbyThatAppearsWhileNoFailoverModeIsChosen() throws Exception {
     runSql("SELECT fencecache.set_failover_mode(NULL)");
+    runSql("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots");
     TestOrigin origin = startPrimaryOrigin();
     assertServes(origin);
     FailoverMode.requireChoice(connection);

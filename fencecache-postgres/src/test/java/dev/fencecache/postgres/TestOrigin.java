@@ -27,8 +27,6 @@ import dev.fencecache.postgres.failover.Problem;
 import dev.fencecache.transport.AccessPolicy;
 import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.transport.TransportSettings;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,14 +71,7 @@ final class TestOrigin implements AutoCloseable {
 
   private static Member getMember(String nodeId) {
     return MEMBERS.computeIfAbsent(
-        nodeId,
-        _ -> {
-          try {
-            return new Member(nodeId, Role.REPLICA, "127.0.0.1", PostgresFixture.findFreePort());
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        });
+        nodeId, _ -> new Member(nodeId, Role.REPLICA, "127.0.0.1", PostgresFixture.findFreePort()));
   }
 
   /** Starts to answer the probes of other origins. */

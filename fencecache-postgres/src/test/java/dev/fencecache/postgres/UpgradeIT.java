@@ -25,10 +25,10 @@ class UpgradeIT extends PostgresFixture {
   @ValueSource(ints = {1, 2, 3, 4})
   void upgradesUsedSchemaInPlace(int formatVersion) throws IOException, SQLException {
     installOldFormat(formatVersion);
-    runSql("SELECT fencecache.append_batch(0, 0)");
+    runSql("SELECT fencecache.append_batch('primary-1', 0, 0)");
     runSql("INSERT INTO fencecache.reserved_row VALUES ('a', 'value')");
     runSql("UPDATE product SET price = 11 WHERE id = 1");
-    runSql("SELECT fencecache.append_batch(0, 0)");
+    runSql("SELECT fencecache.append_batch('primary-1', 0, 0)");
     runSql("DELETE FROM product WHERE id = 2");
     long oldVersion =
         queryLong(
@@ -66,8 +66,9 @@ class UpgradeIT extends PostgresFixture {
   void appliesRequestOnceAcrossUpgrade(int formatVersion) throws IOException, SQLException {
     installOldFormat(formatVersion);
     // The second history has a version_base, to which the old formats' versions are relative.
-    runSql("SELECT fencecache.append_batch(0, 0); DELETE FROM fencecache.crash_marker");
-    runSql("SELECT fencecache.append_batch(0, 0)");
+    runSql(
+        "SELECT fencecache.append_batch('primary-1', 0, 0); DELETE FROM fencecache.crash_marker");
+    runSql("SELECT fencecache.append_batch('primary-1', 0, 0)");
     // The earlier releases hash the expected version, the two lengths, the key and the value.
     long version =
         queryLong(
@@ -111,7 +112,7 @@ class UpgradeIT extends PostgresFixture {
   @Test
   void upgradesViewVersionsAndForkedHistory() throws IOException, SQLException {
     installOldFormat(3);
-    String round = "SELECT fencecache.append_batch(0, 0)";
+    String round = "SELECT fencecache.append_batch('primary-1', 0, 0)";
     String update = "UPDATE product SET price = price + 1 WHERE id = 1";
     String cleanup =
         """
@@ -153,7 +154,7 @@ class UpgradeIT extends PostgresFixture {
   @Test
   void followsFirstPromotionAfterUpgrade() throws Exception {
     installOldFormat(3);
-    runSql("SELECT fencecache.append_batch(0, 0)");
+    runSql("SELECT fencecache.append_batch('primary-1', 0, 0)");
     installTables();
     LocalServer standby = startStandby();
     List<Instance> instances =

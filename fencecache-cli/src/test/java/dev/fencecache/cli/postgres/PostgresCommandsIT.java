@@ -74,8 +74,8 @@ class PostgresCommandsIT {
         standby.start();
         waitForWarning(cluster, "--failover fenced");
         waitForWarning(cluster, "synchronous_standby_names is empty");
-        runPostgres("install", url).assertError(FenceCacheCommand.EXIT_USAGE, "--failover manual");
-        cluster.runCommand("up").assertError(FenceCacheCommand.EXIT_FAILURE, "--failover manual");
+        runPostgres("install", url).assertError(ExitCodes.USAGE, "--failover manual");
+        cluster.runCommand("up").assertError(ExitCodes.FAILURE, "--failover manual");
         runPostgres("install", url, "--failover", "manual").assertSuccess();
         runPostgres("install", url).assertSuccess();
         server.changeSetting("synchronous_standby_names", "*");

@@ -157,6 +157,7 @@ public final class MachineServers implements DatabaseServers {
     startServer(originIds.getFirst(), server);
     try (Connection connection = server.openConnection()) {
       WorkloadSchema.selectSchema(workload, true).createTables(connection, new Table(workload));
+      ServerGroup.selectFailoverMode(workload).store(connection);
       Sql.runStatements(
           connection, "CREATE TABLE barrier (id text PRIMARY KEY, value bytea NOT NULL)");
       WorkloadTable.installTable(connection, "barrier", BARRIER_KEY_PREFIX);

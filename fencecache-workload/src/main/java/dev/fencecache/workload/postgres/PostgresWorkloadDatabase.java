@@ -39,6 +39,9 @@ public final class PostgresWorkloadDatabase implements WorkloadDatabase {
       try (Connection connection = primary.openConnection()) {
         WorkloadSchema.selectSchema(workload, installed)
             .createTables(connection, new Table(workload));
+        if (installed) {
+          ServerGroup.selectFailoverMode(workload).store(connection);
+        }
       }
       group.startStandbys();
       LocalCluster cluster = group.createCluster(dataDirectory, topology, settings);

@@ -7,9 +7,12 @@ import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.postgres.failover.AsynchronousStandbys;
+import dev.fencecache.postgres.failover.FailoverMode;
 import dev.fencecache.postgres.local.LocalServer;
 import dev.fencecache.postgres.local.Programs;
 import dev.fencecache.transport.PortReservation;
+import dev.fencecache.workload.format.Fault;
+import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.process.PackageInstaller;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -91,6 +94,11 @@ public final class ServerGroup implements AutoCloseable {
     }
     // Otherwise the kernel would write the copies back during the first measurements.
     servers.forEach(server -> server.runProgram("initdb", "--sync-only"));
+  }
+
+  /** The {@code promote} fault leaves the old primary running, and so needs an operator. */
+  static FailoverMode selectFailoverMode(Workload workload) {
+    return workload.hasFault(Fault.Kind.PROMOTE) ? FailoverMode.MANUAL : FailoverMode.FENCED;
   }
 
   static ClusterConfig.Builder selectPostgres(ClusterConfig.Builder settings) {
