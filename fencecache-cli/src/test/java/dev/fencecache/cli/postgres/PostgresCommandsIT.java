@@ -135,7 +135,7 @@ class PostgresCommandsIT {
   }
 
   private static void assertReadsContinueWithoutStandby(
-      TestCluster cluster, FenceCacheClient client, LocalServer standby) {
+      TestCluster cluster, FenceCacheClient client, LocalServer standby) throws IOException {
     standby.crash();
     cluster.runCommand("stop", "replica-1").assertSuccess();
     cluster.runCommand("restart", "primary-1", "primary-2").assertSuccess();

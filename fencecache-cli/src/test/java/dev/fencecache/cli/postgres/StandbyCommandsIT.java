@@ -65,8 +65,14 @@ class StandbyCommandsIT extends DatabaseFixture {
   @Test
   void followsThePromotionOfADrainedReplica() throws IOException {
     try (TestCluster cluster =
-        startCluster(
-            "--postgres-replica-url=" + standby.getUrl(), "--asynchronous-standbys=accept_loss")) {
+        TestCluster.start(
+            directory,
+            "--postgres-url",
+            server.getUrl(),
+            "--caches=1",
+            "--relays=1",
+            "--postgres-replica-url=" + standby.getUrl(),
+            "--asynchronous-standbys=accept_loss")) {
       cluster.runCommand("member", "drain", "replica-1").assertSuccess();
       assertThat(cluster.loadDeployment().configFile()).content().contains("\"accept_loss\"");
       server.stop();
