@@ -6,13 +6,14 @@ import time
 
 import redis
 from harness import Cluster, expect_failure
+from harness.gateway import put_value
 
 
 @expect_failure("a member that has crashed votes only after it has heard from both others")
 def test_store_commits_after_crash_while_a_member_is_down(cluster: Cluster) -> None:
     cluster.start_nodes("--replicas=0")
     connection = cluster.connect_gateway()
-    connection.execute_command("DB.PUT", "product:1", "Lamp")
+    put_value(connection, "product:1", "Lamp")
     cluster.run_command("stop", "primary-1")
     os.kill(next(node["pid"] for node in cluster.list_nodes("primary_group") if node["id"] == "primary-2"), signal.SIGKILL)
     cluster.run_command("stop", "primary-2")
@@ -20,7 +21,7 @@ def test_store_commits_after_crash_while_a_member_is_down(cluster: Cluster) -> N
     cluster.run_command("start", "primary-2", "--timeout=10", check=False)
 
     try:
-        reply = connection.execute_command("DB.PUT", "product:1", "Desk")
+        reply = put_value(connection, "product:1", "Desk")
     except redis.ResponseError as error:
         reply = error
     assert isinstance(reply, int)
@@ -30,7 +31,7 @@ def test_store_commits_after_crash_while_a_member_is_down(cluster: Cluster) -> N
 def test_store_commits_soon_after_election_of_stalled_member(cluster: Cluster) -> None:
     cluster.start_nodes("--replicas=0")
     connection = cluster.connect_gateway()
-    connection.execute_command("DB.PUT", "product:1", "Lamp")
+    put_value(connection, "product:1", "Lamp")
     nodes = cluster.list_nodes("primary_group")
     leader_id = json.loads(cluster.run_command("status", "--json").stdout)["primary_id"]
     leader_pid = next(node["pid"] for node in nodes if node["id"] == leader_id)
@@ -48,7 +49,7 @@ def test_store_commits_soon_after_election_of_stalled_member(cluster: Cluster) -
             os.kill(pid, signal.SIGCONT)
         time.sleep(2)
         try:
-            reply = connection.execute_command("DB.PUT", "product:1", "Desk")
+            reply = put_value(connection, "product:1", "Desk")
         except redis.ResponseError as error:
             reply = error
     finally:

@@ -3,6 +3,7 @@ import subprocess
 import psycopg
 import redis
 from harness import Cluster, Database, expect_failure
+from harness.gateway import put_value
 
 POOLER_URL = "postgresql://127.0.0.1:6432/postgres?user=postgres"
 
@@ -22,7 +23,7 @@ def test_commit_succeeds_while_application_fills_pool(database: Database, cluste
             with psycopg.connect(POOLER_URL, prepare_threshold=None) as connection:
                 connection.execute("SELECT 1")
                 try:
-                    version = cluster.connect_gateway().execute_command("DB.PUT", "product:1", "{}")
+                    version = put_value(cluster.connect_gateway(), "product:1", "{}")
                 except redis.ResponseError:
                     version = None
         finally:

@@ -1,5 +1,6 @@
 import psycopg
 from harness import Cluster, Database, expect_failure
+from harness.gateway import put_value
 
 
 @expect_failure("the dump has the trigger, but not its function")
@@ -25,7 +26,7 @@ def test_serializable_commit_does_not_abort_earlier_reader(database: Database, c
     try:
         with psycopg.connect(database.url.removeprefix("jdbc:")) as application:
             application.execute("SELECT FROM product")
-            cluster.connect_gateway().execute_command("DB.PUT", "product:1", "{}")
+            put_value(cluster.connect_gateway(), "product:1", "{}")
             application.execute("INSERT INTO seller VALUES (1)")
     except psycopg.errors.SerializationFailure:
         pass

@@ -6,6 +6,7 @@ from pathlib import Path
 import psycopg
 import redis
 from harness import Cluster, Database, expect_failure
+from harness.gateway import delete_row, put_value
 
 
 def wait_until(condition: Callable[[], bool], timeout_seconds: float) -> bool:
@@ -29,13 +30,13 @@ def test_repeatable_read_commit_ignores_lock_on_other_partition(database: Databa
     database.run_sql("ALTER TABLE sale_current OWNER TO postgres")
     cluster.start_nodes("--postgres-url", url)
     connection = cluster.connect_gateway()
-    connection.execute_command("DB.PUT", "sale:1", '{"amount":1}')
+    put_value(connection, "sale:1", '{"amount":1}')
 
     errors: list[redis.ResponseError] = []
     with psycopg.connect(database.url.removeprefix("jdbc:")) as maintenance:
         maintenance.execute("LOCK TABLE sale_archive")
         try:
-            connection.execute_command("DB.PUT", "sale:2", '{"amount":2}')
+            put_value(connection, "sale:2", '{"amount":2}')
         except redis.ResponseError as error:
             errors.append(error)
 
@@ -50,13 +51,13 @@ def test_delete_ignores_lock_on_other_partition(database: Database, cluster: Clu
         CREATE TABLE sale_archive PARTITION OF sale FOR VALUES IN (2)""")
     database.serve_table("sale", cluster)
     connection = cluster.connect_gateway()
-    connection.execute_command("DB.PUT", "sale:1", "{}")
+    put_value(connection, "sale:1", "{}")
 
     errors: list[redis.ResponseError] = []
     with psycopg.connect(database.url.removeprefix("jdbc:")) as maintenance:
         maintenance.execute("LOCK TABLE sale_archive")
         try:
-            connection.execute_command("DB.DELETE", "sale:1")
+            delete_row(connection, "sale:1")
         except redis.ResponseError as error:
             errors.append(error)
 

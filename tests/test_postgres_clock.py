@@ -2,6 +2,7 @@ import contextlib
 
 import redis
 from harness import Cluster, Database, expect_failure
+from harness.gateway import put_value
 
 # Replaces clock_timestamp() in this database. Every transaction sees a sequence's value at once.
 CLOCK_SQL = """
@@ -28,7 +29,7 @@ def test_timed_out_commit_keeps_later_write_after_backward_clock_step(database: 
     database.run_sql(TABLE_SQL)
     database.serve_table("product", cluster)
     with contextlib.suppress(redis.ResponseError):
-        cluster.connect_gateway().execute_command("DB.PUT", "product:2", "{}")
+        put_value(cluster.connect_gateway(), "product:2", "{}")
 
     database.run_sql("UPDATE product SET title = 'later' WHERE id = 0")
     # Waits until the attempt's transaction has ended.

@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import redis
 from harness import Cluster, Database, expect_failure
+from harness.gateway import put_value
 
 
 @expect_failure("past its deadline, a commit yields to every concurrent write of its rows", is_race=True)
@@ -15,7 +16,7 @@ def test_repeated_slow_commit_succeeds_beside_other_writer(database: Database, c
         CREATE TRIGGER count_edit AFTER INSERT ON product FOR EACH ROW WHEN (NEW.id = 2) EXECUTE FUNCTION count_edit()""")
     database.serve_table("product", cluster)
     connection = cluster.connect_gateway()
-    connection.execute_command("DB.PUT", "product:1", "{}")
+    put_value(connection, "product:1", "{}")
     stop_event = threading.Event()
 
     def update_counter() -> None:
@@ -27,7 +28,7 @@ def test_repeated_slow_commit_succeeds_beside_other_writer(database: Database, c
         try:
             for _ in range(4):
                 with contextlib.suppress(redis.ResponseError):
-                    connection.execute_command("DB.PUT", "product:2", "{}", "ID", "insert")
+                    put_value(connection, "product:2", "{}")
         finally:
             stop_event.set()
         writer.result()

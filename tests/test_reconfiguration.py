@@ -2,11 +2,11 @@ import json
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
 import pytest
 import redis
 from harness import Cluster, Database, expect_failure
+from harness.gateway import draw_permit, put_value
 
 TABLE_SQL = "CREATE TABLE product (id int PRIMARY KEY, title text)"
 
@@ -45,26 +45,28 @@ def test_commit_survives_promotion_with_different_files(database: Database, stan
     assert version is None or standby.run_sql("SELECT title FROM product WHERE id = 1") == [("Desk",)]
 
 
-@expect_failure("uninstall drops the request ids with the schema")
-def test_request_id_commits_once_across_reinstallation(database: Database, cluster: Cluster) -> None:
+def test_permit_commits_once_across_reinstallation(database: Database, cluster: Cluster) -> None:
     database.run_sql(TABLE_SQL)
     database.serve_table("product", cluster)
-    if commit_title(cluster, "Lamp") is None:
-        raise RuntimeError("the first commit failed")
+    permit = draw_permit(cluster.connect_gateway())
+    assert commit_title(cluster, "Lamp", permit)
     database.run_sql("UPDATE product SET title = 'Desk'")
     for command in ("uninstall", "install"):
         cluster.run_command("postgres", command, "--url", database.url, "--table", "product")
-    commit_title(cluster, "Lamp")
+
+    commit_title(cluster, "Lamp", permit)
 
     assert database.run_sql("SELECT title FROM product") == [("Desk",)]
 
 
-def commit_title(cluster: Cluster, title: str) -> Any:
-    """Repeats a commit whose request id is title. Returns its version, or None after 60 s of errors."""
+def commit_title(cluster: Cluster, title: str, permit: bytes | None = None) -> int | None:
+    """Repeats a commit. Returns its version, or None after EXPIRED or 60 s of other errors."""
     deadline = time.monotonic() + 60
     while time.monotonic() < deadline:
         try:
-            return cluster.connect_gateway().execute_command("DB.PUT", "product:1", json.dumps({"title": title}), "ID", title)
-        except redis.ResponseError:
+            return put_value(cluster.connect_gateway(), "product:1", json.dumps({"title": title}), permit)
+        except redis.ResponseError as error:
+            if str(error).startswith("EXPIRED"):
+                break
             time.sleep(0.2)
     return None

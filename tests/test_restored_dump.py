@@ -3,6 +3,7 @@ from pathlib import Path
 
 import redis
 from harness import Cluster, Database, expect_failure
+from harness.gateway import put_value
 
 
 @expect_failure("no origin knows that the dump's exclusion has ended", is_race=True)
@@ -29,6 +30,6 @@ def test_commit_waits_for_candidate_that_dump_excludes(directory: Path, database
     version = None
     for _ in range(3):
         with contextlib.suppress(redis.RedisError):
-            version = cluster.connect_gateway().execute_command("DB.PUT", "product:1", "{}", "ID", "insert")
+            version = put_value(cluster.connect_gateway(), "product:1", "{}")
 
     assert version is None

@@ -90,6 +90,7 @@ public final class ClientDriver {
       return switch (words.get(0)) {
         case "READ" -> readKeys(parseOptions(words.get(1)), words.subList(2, words.size()));
         case "COMMIT" -> commitWrites(words.get(1), words.subList(2, words.size()));
+        case "PERMIT" -> session.drawPermit();
         case "EXPORT_TOKEN" -> session.exportToken();
         case "OBSERVE_COMMITS" -> {
           session.observeDatabaseCommits();
@@ -119,10 +120,10 @@ public final class ClientDriver {
   }
 
   /** Each write is three words: key, value and expected version. */
-  private String commitWrites(String requestId, List<String> words) {
+  private String commitWrites(String permit, List<String> words) {
     Transaction.Builder builder = Transaction.builder();
-    if (!requestId.equals(NONE)) {
-      builder.requestId(requestId);
+    if (!permit.equals(NONE)) {
+      builder.permit(permit);
     }
     for (int index = 0; index < words.size(); index += 3) {
       addWrite(builder, words.get(index), words.get(index + 1), words.get(index + 2));
