@@ -1,0 +1,1 @@
+"""Records edits that real client libraries send through a faulty proxy, and checks the record."""
