@@ -10,10 +10,11 @@ scrape_configs:
   - job_name: fencecache
     file_sd_configs:
       - files: [targets.json]
-    # For a cluster with TLS, copy these two files from its secrets directory and enable:
+    # Copy this file from the cluster's secrets directory.
+    authorization: {credentials_file: monitoring.credential}
+    # For a cluster with TLS, also copy ca.pem and enable:
     # scheme: https
     # tls_config: {ca_file: ca.pem}
-    # authorization: {credentials_file: monitoring.credential}
 
   # Started with: fencecache canary --metrics-port 7399
   - job_name: fencecache-canary

@@ -20,11 +20,13 @@ def wait_for_line(process: subprocess.Popen[str], expected: str) -> None:
 
 
 def test_session_recovers_after_fallback_of_composed_future(directory: Path, cluster: Cluster) -> None:
-    cluster.start_nodes("--replicas=0")
+    cluster.start_nodes("--replicas=0", "--no-authentication")
     cluster.run_command("backup", directory / "store.backup")
     seeds = [f"{node['host']}:{node['port']}" for node in cluster.list_nodes("cache")]
     command = ["bash", "-c", LAUNCH_SCRIPT, "java", str(Path(__file__).parent / "programs/FallbackClient.java"), *seeds]
-    with subprocess.Popen(command, cwd=FENCECACHE.parent, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as client:
+    with subprocess.Popen(
+        command, cwd=FENCECACHE.parent, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+    ) as client:
         try:
             wait_for_line(client, "committed")
             cluster.stop_nodes()

@@ -101,7 +101,7 @@ def create_junit_command(module: Path, class_names: list[str], properties: list[
 
 
 def list_black_box_jobs(is_selected: NameFilter, is_slow: bool) -> Iterator[Job]:
-    """Yields a job for each test in tests/, and one for each file in its subdirectories, which start nothing."""
+    """Yields a job for each test in tests/, and one for the unit tests of the independent checker."""
     pytest = [sys.executable, "-B", "-m", "pytest", "-m", "slow" if is_slow else "not slow"]
     collect_command = [*pytest, "--collect-only", "--quiet"]
     listing = subprocess.run(collect_command, cwd=BLACK_BOX_DIRECTORY, capture_output=True, text=True, check=False)
@@ -110,7 +110,7 @@ def list_black_box_jobs(is_selected: NameFilter, is_slow: bool) -> Iterator[Job]
         yield Job("tests/collection", "black-box", collect_command, BLACK_BOX_DIRECTORY, core_count=1)
     core_counts: dict[str, int] = {}
     for match in re.finditer(r"^(\S+\.py)::.*", listing.stdout, re.MULTILINE):
-        if "/" in match[1]:
+        if match[1].startswith("independent_check/"):
             core_counts[match[1]] = 1
         else:
             core_counts[match[0]] = CLUSTER_CORE_COUNT

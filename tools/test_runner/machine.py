@@ -7,10 +7,12 @@ from pathlib import Path
 
 MEMORY_BYTES_PER_CORE = 2 << 30
 # The namespaces end with the command, and so does every process that it leaves behind. Some tests
-# need an address that is not loopback; this one is reserved for documentation.
+# need an address that is not loopback; this one is reserved for documentation. The names that
+# `ip netns add` creates are private too.
 ISOLATION_PREFIX = [
     *"unshare --net --pid --fork --mount-proc --kill-child bash -c".split(),
-    'ip link set lo up && ip address add 192.0.2.1/32 dev lo && "$@"; exit $?',
+    "ip link set lo up && ip address add 192.0.2.1/32 dev lo &&"
+    ' mkdir -p /run/netns && mount -t tmpfs tmpfs /run/netns && "$@"; exit $?',
     "isolate",
 ]
 

@@ -72,6 +72,8 @@ public final class BenchmarkCluster implements AutoCloseable {
                 .storeHeap(new ByteSize(Math.max(4L << 30, 2 * cacheMemoryBytes)))
                 .cacheMemory(new ByteSize(cacheMemoryBytes))
                 .cacheThreads(cacheThreads)
+                // The peers of a comparison have no authentication either.
+                .authentication(tls)
                 .tls(tls),
             Lifetime.OWNED);
     // An interrupted benchmark would otherwise leave gigabytes of log behind.

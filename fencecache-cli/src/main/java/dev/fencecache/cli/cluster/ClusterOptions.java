@@ -47,8 +47,13 @@ final class ClusterOptions {
       description = "Always read keys with this prefix from the primary. Repeatable.")
   private @Nullable List<String> uncachedPrefixes;
 
-  @Option(names = "--tls", description = "Use TLS and authentication on loopback too.")
+  @Option(names = "--tls", description = "Use TLS on loopback too.")
   private boolean tls;
+
+  @Option(
+      names = "--no-authentication",
+      description = "Let any local process read and commit without a credential. Only on loopback.")
+  private boolean isAnonymous;
 
   @Mixin private final PostgresOptions postgres = new PostgresOptions();
 
@@ -78,6 +83,9 @@ final class ClusterOptions {
     }
     if (tls) {
       builder.tls(true);
+    }
+    if (isAnonymous) {
+      builder.authentication(false);
     }
     postgres.overrideSettings(builder);
     return builder;

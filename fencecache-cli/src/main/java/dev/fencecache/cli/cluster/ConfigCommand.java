@@ -6,6 +6,7 @@ import dev.fencecache.core.cluster.ReadPolicy;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.MembershipAdmin;
 import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.server.admin.Json;
 import java.util.List;
@@ -70,6 +71,11 @@ public final class ConfigCommand {
   void generateFiles(@Mixin ConfigOptions options) {
     options.changeDeployment(
         deployment -> {
+          // Once the secrets exist, a loopback store's file without this key would turn it off.
+          if (deployment.config().isLoopbackOnly()
+              && !ConfigFile.readBuilder(deployment.configFile()).hasAuthenticationSetting()) {
+            ConfigFile.write(deployment.configFile(), deployment.config());
+          }
           deployment.generateFiles();
           console.printLine("Every member has its secrets in %s", deployment.secrets().directory());
         });

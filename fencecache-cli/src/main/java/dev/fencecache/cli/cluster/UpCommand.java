@@ -3,7 +3,6 @@ package dev.fencecache.cli.cluster;
 import dev.fencecache.cli.common.Console;
 import dev.fencecache.cli.common.DataDirectoryOption;
 import dev.fencecache.cli.postgres.PostgresOptions;
-import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.ClusterDirectory;
 import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;
@@ -14,7 +13,6 @@ import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.ConfigLock;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.FileOperations;
-import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.launcher.config.Secrets;
 import dev.fencecache.launcher.config.Topology;
@@ -24,9 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -72,7 +68,7 @@ public final class UpCommand implements Runnable {
     boolean wasUnused = !existing && !LocalCluster.isInUse(directory);
     try (LocalCluster cluster = prepareCluster(directory)) {
       startAll(cluster, timeout);
-      printEndpoints(cluster);
+      ConnectionGuide.printGuide(cluster, console);
     } catch (RuntimeException e) {
       // A new cluster that never served must not make the next attempt's options an error.
       if (!existing && Files.exists(directory.getConfigFile())) {
@@ -136,7 +132,7 @@ public final class UpCommand implements Runnable {
           settings.generateClusterId(),
           Lifetime.DETACHED);
     }
-    ClusterConfig config = settings.build();
+    ClusterConfig config = ConfigFile.buildConfig(configFile, settings);
     config.checkPrimaryGroup();
     if (!matchesNodeCounts(config)) {
       throw new IllegalArgumentException(
@@ -216,30 +212,5 @@ public final class UpCommand implements Runnable {
         || MembershipCheck.hasOtherMembership(cluster.getDeployment(), earlierIds)) {
       MembershipAdmin.publishConfig(cluster.getDeployment(), cluster.getConfig());
     }
-  }
-
-  private void printEndpoints(LocalCluster cluster) {
-    Deployment deployment = cluster.getDeployment();
-    ClusterConfig config = cluster.getConfig();
-    console.printLine("The cluster is serving with %d nodes.", config.members().size());
-    var rows = new ArrayList<List<String>>();
-    rows.add(List.of("  Data directory", cluster.getDirectory().root().toString()));
-    rows.add(List.of("  Client seeds", String.join(",", deployment.listSeeds())));
-    for (MemberConfig gateway : config.getMembers(Role.GATEWAY)) {
-      String suffix = config.tls() ? "s://" : "://";
-      rows.add(
-          List.of(
-              "  " + gateway.id(),
-              "redis"
-                  + suffix
-                  + gateway.formatAddress(Objects.requireNonNull(gateway.respPort()))
-                  + "  http"
-                  + suffix
-                  + gateway.formatAddress(Objects.requireNonNull(gateway.httpPort()))));
-    }
-    MemberConfig pageHost =
-        config.getMembers(Role.RELAY).stream().findFirst().orElse(config.members().getFirst());
-    rows.add(List.of("  Status page", deployment.getAdminUri(pageHost).toString()));
-    console.printTable(rows);
   }
 }

@@ -205,7 +205,6 @@ class InitCommandTest {
   void refusesToExtendLoopbackClusterWithoutTls() {
     Path configFile = directory.resolve("other/fencecache.json");
     CommandResult.runCommand("init", "--output", directory.resolve("other")).assertSuccess();
-    ConfigFile.write(configFile, ConfigFile.readBuilder(configFile).authentication(true).build());
 
     CommandResult.runCommand("member", "add", "cache", "--host=d.example", "--config", configFile)
         .assertError(2, "unencrypted");

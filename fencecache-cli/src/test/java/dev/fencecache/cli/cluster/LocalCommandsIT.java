@@ -53,7 +53,11 @@ class LocalCommandsIT {
   static void startCluster(@TempDir Path directory) {
     cluster =
         TestCluster.start(
-            directory.resolve("data directory"), "--replicas=0", "--relays=1", "--caches=1");
+            directory.resolve("data directory"),
+            "--no-authentication",
+            "--replicas=0",
+            "--relays=1",
+            "--caches=1");
   }
 
   @AfterAll

@@ -327,12 +327,20 @@ public record ClusterConfig(
       return this;
     }
 
-    /**
-     * The default is true if TLS is enabled, any member listens beyond loopback, or the database is
-     * PostgreSQL, whose own access control an anonymous caller would bypass.
-     */
+    /** The default is true. */
     public Builder authentication(boolean value) {
       authentication = value;
+      return this;
+    }
+
+    /**
+     * Unless {@link #authentication} was set, turns it off for the built-in store on loopback
+     * without TLS. Call it after the other methods.
+     */
+    public Builder allowAnonymousLoopbackStore() {
+      if (authentication == null) {
+        authentication = isBeyondLoopback() || Boolean.TRUE.equals(tls) || postgres != null;
+      }
       return this;
     }
 
@@ -375,9 +383,11 @@ public record ClusterConfig(
       return !members.isEmpty();
     }
 
+    private boolean isBeyondLoopback() {
+      return !members.stream().allMatch(MemberConfig::isLoopbackOnly);
+    }
+
     public ClusterConfig build() {
-      boolean beyondLoopback = !members.stream().allMatch(MemberConfig::isLoopbackOnly);
-      boolean tlsEnabled = Objects.requireNonNullElse(tls, beyondLoopback);
       return new ClusterConfig(
           formatVersion,
           clusterId,
@@ -392,9 +402,8 @@ public record ClusterConfig(
           storeMinLog,
           storeFailureTimeoutMs,
           gateway,
-          Objects.requireNonNullElse(
-              authentication, beyondLoopback || tlsEnabled || postgres != null),
-          tlsEnabled,
+          Objects.requireNonNullElse(authentication, true),
+          Objects.requireNonNullElse(tls, isBeyondLoopback()),
           faultInjection,
           jvmOptions,
           postgres,

@@ -36,6 +36,12 @@ public final class ConfigFile {
 
   /** Validates the result of {@link #readBuilder}. */
   public static ClusterConfig buildConfig(Path file, ClusterConfig.Builder builder) {
+    // Every command that generates a cluster's secrets writes "authentication". A file that lacks
+    // it
+    // and has secrets is from a release with another default, and keeps its meaning.
+    if (Secrets.locate(file).hasNodeCredential()) {
+      builder.allowAnonymousLoopbackStore();
+    }
     try {
       return builder.build();
     } catch (IllegalArgumentException e) {

@@ -70,6 +70,10 @@ public record Secrets(Path directory) {
     return readSecret(SIGNING_SECRET).getBytes(UTF_8);
   }
 
+  public Path getCredentialFile(Permission permission) {
+    return directory.resolve(formatCredentialName(permission));
+  }
+
   public String readCredential(Permission permission) {
     String name = formatCredentialName(permission);
     String credential = readSecret(name);

@@ -67,9 +67,11 @@ public final class InProcessServer implements AutoCloseable {
 
   /**
    * Starts a server with {@code settings}, such as uncached prefixes, and returns when it serves.
+   * It holds only a test's rows, so it needs no credential unless they enable TLS or
+   * authentication.
    */
   public static InProcessServer start(ClusterConfig.Builder settings) {
-    return new InProcessServer(1, settings, _ -> true);
+    return new InProcessServer(1, settings.allowAnonymousLoopbackStore(), _ -> true);
   }
 
   /** Returns the {@code host:port} addresses for {@link FenceCacheClient.Builder#seeds}. */

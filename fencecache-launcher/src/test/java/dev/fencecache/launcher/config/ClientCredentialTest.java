@@ -14,12 +14,12 @@ class ClientCredentialTest {
   void connectsAnonymouslyOnlyWithoutCredentialFile(@TempDir Path directory) {
     ClusterConfig config =
         ClusterConfig.builder()
+            .authentication(false)
             .members(
                 new Topology(3, 1, 1, 1, 0)
                     .createLoopbackMembers(IntStream.range(9000, 9100).iterator()))
             .build();
     Deployment deployment = Deployment.save(directory.resolve(ConfigFile.DEFAULT_NAME), config);
-    assertThat(config.authentication()).isFalse();
 
     assertThat(deployment.createTransportSettings(Permission.READ).credential())
         .isEqualTo(deployment.secrets().readCredential(Permission.READ));
