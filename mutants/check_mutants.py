@@ -50,8 +50,8 @@ class Toolchain:
 
     def compile_sources(self, directory: Path) -> None:
         result = subprocess.run(
-            [self.java_home / "bin/javac", "-proc:none", "-cp", f"{self.library_directory}/*"]
-            + ["-d", directory, *directory.glob("*.java")],
+            [f"{self.java_home}/bin/javac", "-proc:none", "-cp", f"{self.library_directory}/*"]
+            + ["-d", str(directory), *map(str, directory.glob("*.java"))],
             capture_output=True,
             text=True,
             check=False,
@@ -65,7 +65,7 @@ class Toolchain:
         """Returns a failing seed and the invariant that it violates."""
         class_path = os.pathsep.join(map(str, [*class_directories, self.library_directory / "*"]))
         result = subprocess.run(
-            [self.java_home / "bin/java", "-XX:+UseSerialGC", "-Xmx1g", "-cp", class_path]
+            [f"{self.java_home}/bin/java", "-XX:+UseSerialGC", "-Xmx1g", "-cp", class_path]
             + ["dev.fencecache.cli.FenceCacheCommand", "simulate", "--max-failures=1"]
             + [f"--first-seed={first_seed}", f"--seed-count={seed_count}"]
             + [f"--threads={THREADS_PER_MUTANT}"],

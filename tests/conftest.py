@@ -17,8 +17,7 @@ def create_directory() -> Iterator[Path]:
 @pytest.fixture(name="database")
 def start_database(directory: Path) -> Iterator[Database]:
     database = Database(directory / "postgres")
-    database.run_program("initdb", "--auth=trust", "--encoding=UTF8", "--no-sync")
-    database.start_server()
+    database.create_primary()
     yield database
     database.stop_server()
 

@@ -7,11 +7,12 @@ from psycopg import Connection
 from redis import Redis
 
 
-def rename_product(database: Connection, cache: Redis, product_id: int, title: str) -> str:
+def rename_product(database: Connection[Any], cache: Redis, product_id: int, title: str) -> str:
     """Returns a token for the seller's cookie. With an ORM, send DB.SYNC after its commit."""
     database.execute("UPDATE product SET title = %s WHERE id = %s", (title, product_id))
     database.commit()
-    return cache.execute_command("DB.SYNC").decode()
+    token: bytes = cache.execute_command("DB.SYNC")
+    return token.decode()
 
 
 def get_page(cache: Redis, product_id: int, token: str | None) -> dict[str, Any] | None:

@@ -19,6 +19,17 @@ require_linters() {
   require_npm_packages tools/eslint
 }
 
+require_python_modules() {
+  /usr/bin/python3 -c 'import psycopg, pytest, redis' 2>/dev/null ||
+    install_packages python3-psycopg python3-pytest python3-redis
+}
+
+# Replaces this process with module $1 of the package tests/, on the Python that has Debian's modules.
+exec_test_module() {
+  require_python_modules
+  PYTHONPATH=${project_directory:?}/tests exec /usr/bin/python3 -B -m "$@"
+}
+
 require_test_programs() {
   local entry
   # Each entry is COMMAND:PACKAGE.
@@ -28,8 +39,7 @@ require_test_programs() {
   done
   compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || require_command initdb postgresql
   [[ -x /usr/sbin/pgbouncer ]] || require_command pgbouncer pgbouncer
-  /usr/bin/python3 -c 'import psycopg, pytest, redis' 2>/dev/null ||
-    install_packages python3-psycopg python3-pytest python3-redis
+  require_python_modules
   require_valkey
   require_npm_packages fencecache-cli/src/test/redis-clients
   require_npm_packages tools/example-tests/src/test/recipes

@@ -4,43 +4,25 @@ import json
 import os
 import shutil
 import signal
-import socket
 import ssl
 import subprocess
-import time
 import urllib.request
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
+
+import harness
+from harness import find_free_port, wait_until
 
 from .connections import HOST, Connection, HttpConnection, JavaConnection, RespConnection
 from .record import UNCACHED_PREFIX
 
-PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
+PROJECT_DIRECTORY = harness.FENCECACHE.parent
 DRIVER_SOURCE = "tools/independent-check/src/main/java/dev/fencecache/independentcheck/ClientDriver.java"
 NEAR_CACHE_BYTES = {"client-1": 32 << 20, "client-2": 0}
 DRIVERS = list(NEAR_CACHE_BYTES)
 GATEWAYS = ["gateway-1", "gateway-2", "gateway-3"]
 BUSY_GATEWAY = GATEWAYS[0]
 DEFAULT_SETTINGS = {"cache_threads": 2, "store_min_log": "8MiB"}
-
-
-def find_free_port() -> int:
-    with socket.create_server((HOST, 0)) as listener:
-        return int(listener.getsockname()[1])
-
-
-def wait_until(condition: Callable[[], object], description: str, timeout_s: float = 90) -> None:
-    """Polls `condition`, which counts as false while it raises OSError."""
-    deadline = time.monotonic() + timeout_s
-    while time.monotonic() < deadline:
-        try:
-            if condition():
-                return
-        except OSError:
-            pass
-        time.sleep(0.1)
-    raise RuntimeError(f"timeout_s={timeout_s} elapsed waiting for {description}")
 
 
 class Cluster:
@@ -63,31 +45,29 @@ class Cluster:
     def get_program(self) -> str:
         return str(self.checkout / "fencecache")
 
+    def get_launcher(self) -> harness.Cluster:
+        return harness.Cluster(self.data_directory, self.checkout / "fencecache")
+
     def try_command(self, *arguments: str) -> subprocess.CompletedProcess[bytes]:
-        command = [self.get_program(), *arguments, "--data-dir", str(self.data_directory)]
-        return subprocess.run(command, capture_output=True, timeout=600, check=False)
+        result = self.get_launcher().run_command(*arguments, check=False)
+        return subprocess.CompletedProcess(arguments, result.returncode, result.stdout.encode(), result.stderr.encode())
 
     def run_command(self, *arguments: str) -> None:
-        result = self.try_command(*arguments)
-        if result.returncode != 0:
-            output = (result.stdout + result.stderr).decode()
-            raise RuntimeError(f"command={arguments} failed: {output}")
-        nodes = json.loads((self.data_directory / "cluster.json").read_text())["nodes"]
-        self.nodes = {node["id"]: node for node in nodes}
+        self.get_launcher().run_command(*arguments)
+        self.nodes = self.get_launcher().read_nodes()
 
     def start_nodes(self, *options: str) -> None:
         settings = {"uncached_prefixes": [UNCACHED_PREFIX], "fault_injection": True}
         # Only the callers that use TLS present credentials.
         settings["authentication"] = self.settings.get("tls", False)
-        path = self.directory / "settings.json"
-        path.write_text(json.dumps(DEFAULT_SETTINGS | self.settings | settings))
         counts = ["--relays=2", f"--gateways={len(GATEWAYS)}"]
-        self.run_command("up", "--config", str(path), *counts, *options)
+        self.get_launcher().start_with_settings(DEFAULT_SETTINGS | self.settings | settings, *counts, *options)
+        self.nodes = self.get_launcher().read_nodes()
         if self.settings.get("tls"):
             self.tls_context = ssl.create_default_context(cafile=self.secrets_directory / "ca.pem")
 
     def read_credential(self, name: str) -> str:
-        return (self.secrets_directory / f"{name}.credential").read_text().strip()
+        return self.get_launcher().read_credential(name)
 
     def start_driver(self, name: str) -> None:
         self.driver_ports[name] = find_free_port()
@@ -108,9 +88,8 @@ class Cluster:
         for driver in self.drivers.values():
             driver.kill()
             driver.wait()
-        if (self.data_directory / "cluster.json").exists():
-            self.run_command("down")
-            shutil.rmtree(self.data_directory / "nodes", ignore_errors=True)
+        self.get_launcher().stop_nodes()
+        shutil.rmtree(self.data_directory / "nodes", ignore_errors=True)
 
     def list_nodes(self, role: str) -> list[str]:
         return [node_id for node_id, node in self.nodes.items() if node["role"] == role]

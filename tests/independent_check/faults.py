@@ -9,7 +9,9 @@ from contextlib import contextmanager
 from functools import partial
 
 from . import postgres_restores
-from .cluster import BUSY_GATEWAY, DRIVERS, GATEWAYS, Cluster, wait_until
+from harness import wait_until
+
+from .cluster import BUSY_GATEWAY, DRIVERS, GATEWAYS, Cluster
 from .postgres import Postgres
 from .record import Call, HistoryChange, Interval, Record
 
@@ -170,7 +172,7 @@ class FaultInjector:
             return not call.error
 
         for index in range(0, len(IDLE_KEYS), 100):
-            wait_until(partial(cache_keys, IDLE_KEYS[index : index + 100]), "reads of IDLE_KEYS")
+            wait_until(partial(cache_keys, IDLE_KEYS[index:index + 100]), "reads of IDLE_KEYS")
         connection.close()
         time.sleep(1)
         yield

@@ -7,7 +7,10 @@ import tempfile
 import time
 from pathlib import Path
 
-from .cluster import Cluster, find_free_port, wait_until
+from harness import find_free_port, wait_until
+from harness.database import find_program_directory
+
+from .cluster import Cluster
 from .connections import HOST
 from .record import HistoryChange
 
@@ -20,18 +23,6 @@ INSTALL_OPTIONS = [
 ]
 VIEW_OPTIONS = [f"--views={PACKAGE_DIRECTORY / 'views.json'}"]
 APPLY_DELAYS = {"standby": "0", "delayed_standby": "8s"}
-
-
-def find_program_directory() -> Path:
-    on_path = shutil.which("initdb")
-    programs = (
-        [Path(on_path)] if on_path else sorted(Path("/usr/lib/postgresql").glob("*/bin/initdb"))
-    )
-    if not programs:
-        raise RuntimeError(
-            "initdb is neither on PATH nor in /usr/lib/postgresql; install PostgreSQL"
-        )
-    return programs[-1].resolve().parent
 
 
 class Postgres:

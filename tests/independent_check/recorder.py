@@ -6,8 +6,10 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
+from harness import wait_until
+
 from .actors import ALL_ENDPOINTS, ALL_KEYS, ClientActor, create_actors
-from .cluster import DRIVERS, Cluster, wait_until
+from .cluster import DRIVERS, Cluster
 from .faults import FaultInjector, Phases
 from .postgres import Postgres
 from .record import Call, Interval, Record, save_record

@@ -24,6 +24,13 @@
       <artifactId>fencecache-cli</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.fencecache</groupId>
+      <artifactId>fencecache-cli</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
     <!-- Only orders the build: the shop runs in processes of its own. -->
     <dependency>
       <groupId>example</groupId>

@@ -1,5 +1,7 @@
 package dev.fencecache.examples;
 
+import dev.fencecache.cli.CommandResult;
+import dev.fencecache.cli.TestCluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,11 +37,12 @@ class ExamplesIT {
   private static final String PYTHON = "/usr/bin/python3";
 
   @TempDir static Path directory;
-  private static PortReservation ports;
-  private static LocalServer database;
+  @AutoClose private static PortReservation ports;
+  @AutoClose private static LocalServer database;
+  @AutoClose private static TestCluster cluster;
   private static Deployment deployment;
-  private static ShopServer editServer;
-  private static ShopServer pageServer;
+  @AutoClose private static ShopServer editServer;
+  @AutoClose private static ShopServer pageServer;
 
   @AutoClose
   private final HttpClient seller =
@@ -53,20 +56,18 @@ class ExamplesIT {
     database = LocalServer.createPrimary(OwnedProcesses::start, ports.getPorts().get(0), List.of());
     database.start();
     database.runSql(Files.readString(ShopServer.PROJECT_DIRECTORY.resolve("schema.sql")));
-    runCommand(
+    CommandResult.runCommand(
         "postgres",
         "install",
         "--url=" + database.getUrl(),
-        "--views=" + ShopServer.PROJECT_DIRECTORY.resolve("views.json"));
-    runCommand(
-        "up",
+        "--views=" + ShopServer.PROJECT_DIRECTORY.resolve("views.json")).assertSuccess();
+    cluster = TestCluster.start(directory,
         "--postgres-url=" + database.getUrl(),
-        "--data-dir=" + directory,
         "--tls",
         "--caches=1",
         "--relays=1",
         "--gateways=1");
-    deployment = Deployment.load(new ClusterDirectory(directory).getConfigFile());
+    deployment = cluster.loadDeployment();
     Map<String, String> environment =
         Map.of(
             "SPRING_DATASOURCE_URL",
@@ -81,16 +82,6 @@ class ExamplesIT {
     pageServer = ShopServer.launch(ports.getPorts().get(2), environment, directory);
     editServer.waitUntilStarted();
     pageServer.waitUntilStarted();
-  }
-
-  @AfterAll
-  static void stopShop() {
-    try (var _ = ports;
-        var _ = database;
-        var _ = editServer;
-        var _ = pageServer) {
-      LocalCluster.stopAll(new ClusterDirectory(directory));
-    }
   }
 
   @Test
@@ -189,9 +180,5 @@ class ExamplesIT {
                 "SSL_CERT_FILE", authorityFile,
                 "NODE_EXTRA_CA_CERTS", authorityFile));
     return new String(builder.start().getInputStream().readAllBytes(), UTF_8).strip();
-  }
-
-  private static void runCommand(String... arguments) {
-    assertThat(FenceCacheCommand.createCommandLine().execute(arguments)).as(arguments[0]).isZero();
   }
 }
