@@ -377,7 +377,6 @@
       <id>external-tests</id>
       <properties>
         <skipTests>true</skipTests>
-        <skipITs>true</skipITs>
       </properties>
       <build>
         <plugins>

@@ -97,15 +97,4 @@
       </plugin>
     </plugins>
   </build>
-
-  <profiles>
-    <profile>
-      <!-- Only Failsafe can compose that class path, so these tests run during the build. -->
-      <id>external-tests</id>
-      <properties>
-        <skipITs>false</skipITs>
-        <mdep.skip>true</mdep.skip>
-      </properties>
-    </profile>
-  </profiles>
 </project>

@@ -44,7 +44,8 @@ select_java() {
   export JAVA_HOME=$java_home
 }
 
-# Runs Maven in the project directory on the JDK that select_java chose.
+# Runs Maven in the project directory on the JDK that select_java chose. Resumable downloads share a
+# file, so they could fail when two runs overlap.
 run_maven() {
   if ! command -v mvn >/dev/null; then
     echo "error: mvn is not on PATH; install Apache Maven 3.8 or later" >&2
@@ -53,6 +54,6 @@ run_maven() {
   (
     cd "$project_directory" || exit
     MAVEN_OPTS="--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${MAVEN_OPTS:-}" \
-      mvn --batch-mode --no-transfer-progress "$@"
+      mvn --batch-mode --no-transfer-progress -Daether.connector.resumeDownloads=false "$@"
   )
 }

@@ -42,7 +42,6 @@ def run_stages(arguments: argparse.Namespace, scheduler: Scheduler) -> None:
         submit_checks([discovery.create_model_job()])
     if not arguments.no_build and scheduler.run_job(discovery.create_build_job(arguments.quick)).failure:
         return
-    # Two Maven processes must not download the same file at once.
     if has_linters:
         submit_checks([discovery.create_java_lint_job()])
     jobs: list[Job] = []

@@ -26,7 +26,7 @@ JVM_OPTIONS = [
 
 
 def create_build_job(is_quick: bool) -> Job:
-    return Job("build", "build", ["scripts/build-tests", "-DskipITs" if is_quick else "-Prelease"], core_count=1)
+    return Job("build", "build", ["scripts/build-tests", *([] if is_quick else ["-Prelease"])], core_count=1)
 
 
 def list_script_checks() -> list[Job]:
@@ -49,10 +49,12 @@ def list_java_jobs(is_selected: NameFilter, is_quick: bool, properties: list[str
     """Yields a job for each module's unit tests, and one for each integration test class."""
     for module_name in re.findall("<module>(.*)</module>", (PROJECT_DIRECTORY / "pom.xml").read_text()):
         module = PROJECT_DIRECTORY / module_name
-        # A module without this file has run its tests in the build.
-        if not (module / CLASSPATH_FILE).exists():
-            continue
         names = {name: f"{module_name}/{name.rpartition('.')[2]}" for name in list_test_classes(module)}
+        if module_name == "packaging/launcher":
+            if not is_quick and any(map(is_selected, names.values())):
+                # Maven may have to download, so this job has no namespaces.
+                yield Job(module_name, "integration", ["scripts/check-shaded-jars"], core_count=CLUSTER_CORE_COUNT)
+            continue
         unit_name = f"{module_name}/unit"
         unit_classes = [
             name for name in names if name.endswith("Test") and (is_selected(names[name]) or is_selected(unit_name))

@@ -10,7 +10,7 @@ DURATION_FILE = Path(__file__).with_name("durations.json")
 DEFAULT_DURATION_S = 60
 EXCERPT_LINE_COUNT = 60
 # Where the failures begin in the output of JUnit, pytest and Maven.
-FAILURE_START = re.compile(r"^(Failures \(\d+\):|=+ (FAILURES|ERRORS) =+|\[(ERROR|WARNING)\] .*\.java)", re.MULTILINE)
+FAILURE_START = re.compile(r"^(Failures \(\d+\):|=+ (FAILURES|ERRORS) =+|\[ERROR]|\[WARNING] .*\.java:)", re.MULTILINE)
 LIBRARY_FRAME = re.compile(r"\s+(at )?(java\.base/|org\.junit\.|org\.assertj\.|\[\.\.\.\])")
 
 

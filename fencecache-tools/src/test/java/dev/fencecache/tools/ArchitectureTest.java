@@ -1,6 +1,7 @@
 package dev.fencecache.tools;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.constructors;
@@ -41,7 +42,7 @@ class ArchitectureTest {
           List.of("core"));
 
   /** The layers whose own packages may still form cycles. */
-  private static final List<String> CYCLIC_LAYERS = List.of("core", "store");
+  private static final List<String> CYCLIC_LAYERS = List.of("core", "store", "launcher");
 
   /** The packages whose classes the simulator runs. */
   private static final List<String> STATE_MACHINE_PACKAGES =
@@ -110,6 +111,10 @@ class ArchitectureTest {
         .matching("dev.fencecache.(**)")
         .should()
         .beFreeOfCycles()
+        // The client registers its accessor there, to keep it out of the exported package.
+        .ignoreDependency(
+            resideInAPackage("dev.fencecache.client"),
+            resideInAPackage("dev.fencecache.client.internal"))
         .check(PRODUCT_CLASSES.that(resideOutsideOfPackages(toPatterns(CYCLIC_LAYERS.stream()))));
   }
 

@@ -171,6 +171,7 @@ public final class UpCommand implements Runnable {
               + directory.getConfigFile()
               + "; omit them, use `member add`, edit that file and apply it with `config publish` or `restart`, or choose another --data-dir");
     }
+    PostgresConfig.requireFailoverMode(Deployment.load(directory.getConfigFile()));
     return dataDirectory.openCluster();
   }
 

@@ -91,6 +91,7 @@ class GatewayClientsIT {
     cluster =
         TestCluster.start(
             directory.resolve("data"),
+            "--no-authentication",
             "--caches=1",
             "--replicas=1",
             "--gateways=2",

@@ -49,7 +49,8 @@ class GatewayFaultIT {
   @Test
   void keepsPromisesWhileNodesFail(@TempDir Path directory) throws Exception {
     try (TestCluster cluster =
-            TestCluster.start(directory, "--caches=2", "--replicas=1", "--gateways=2");
+            TestCluster.start(
+                directory, "--no-authentication", "--caches=2", "--replicas=1", "--gateways=2");
         LocalCluster nodes = LocalCluster.open(directory, Lifetime.OWNED);
         ExecutorService executor = Executors.newCachedThreadPool()) {
       List<MemberConfig> gateways = cluster.loadDeployment().config().getMembers(Role.GATEWAY);

@@ -42,6 +42,7 @@ class SharedSessionIT {
     try (TestCluster cluster =
             TestCluster.start(
                 directory.resolve("cluster"),
+                "--no-authentication",
                 "--caches=1",
                 "--replicas=0",
                 "--gateways=2",

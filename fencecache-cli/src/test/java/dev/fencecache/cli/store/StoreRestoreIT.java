@@ -34,7 +34,11 @@ class StoreRestoreIT {
       throws IOException {
     try (TestCluster cluster =
             TestCluster.start(
-                directory.resolve("cluster"), "--caches=1", "--replicas=1", "--gateways=1");
+                directory.resolve("cluster"),
+                "--no-authentication",
+                "--caches=1",
+                "--replicas=1",
+                "--gateways=1");
         LocalCluster nodes = LocalCluster.open(cluster.directory(), Lifetime.DETACHED);
         var connection =
             new Jedis(

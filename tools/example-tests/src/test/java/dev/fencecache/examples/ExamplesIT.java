@@ -1,14 +1,11 @@
 package dev.fencecache.examples;
 
-import dev.fencecache.cli.CommandResult;
-import dev.fencecache.cli.TestCluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.cli.FenceCacheCommand;
+import dev.fencecache.cli.CommandResult;
+import dev.fencecache.cli.TestCluster;
 import dev.fencecache.core.runtime.Permission;
-import dev.fencecache.launcher.ClusterDirectory;
-import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.postgres.local.LocalServer;
@@ -22,7 +19,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -57,16 +53,19 @@ class ExamplesIT {
     database.start();
     database.runSql(Files.readString(ShopServer.PROJECT_DIRECTORY.resolve("schema.sql")));
     CommandResult.runCommand(
-        "postgres",
-        "install",
-        "--url=" + database.getUrl(),
-        "--views=" + ShopServer.PROJECT_DIRECTORY.resolve("views.json")).assertSuccess();
-    cluster = TestCluster.start(directory,
-        "--postgres-url=" + database.getUrl(),
-        "--tls",
-        "--caches=1",
-        "--relays=1",
-        "--gateways=1");
+            "postgres",
+            "install",
+            "--url=" + database.getUrl(),
+            "--views=" + ShopServer.PROJECT_DIRECTORY.resolve("views.json"))
+        .assertSuccess();
+    cluster =
+        TestCluster.start(
+            directory,
+            "--postgres-url=" + database.getUrl(),
+            "--tls",
+            "--caches=1",
+            "--relays=1",
+            "--gateways=1");
     deployment = cluster.loadDeployment();
     Map<String, String> environment =
         Map.of(
