@@ -27,3 +27,25 @@ Spring runs after-commit callbacks before transaction listeners, so a listener a
 | JPA, read on a second server | 0 | 90 |
 | Node, read on a second connection | 0 | 96 |
 | Python, the same | 0 | not measured |
+
+## One session, and one rule for streams
+
+The client bean was one session for all users. Probes hid that after a write, but a user could read version 2 from
+the template and then version 1 from the bean, and a lost commit failed only the first user to call the bean.
+
+| Option | Result |
+|---|---|
+| Make the bean non-injectable | Breaks every application that injects it. |
+| A proxy bean | The class is final, and an application's own bean would escape it. |
+| The client asks a selector for each call's session (chosen) | Any bean is covered, and the two windows that synchronized the sessions are deleted. |
+
+The probe after a SQL write moved into `Session.recordDatabaseCommit()`, so that an asynchronous call can make it too.
+The `writing` cookie now costs one probe for each request: what another request writes later is concurrent with
+this one. A `POST` still probes before each read, because a write by another service between two reads is invisible.
+
+For a write after the headers, the starter delayed the response's end by 5 s, guessed streaming handlers from their
+signatures, and learned the others. A browser could still send a request before the delayed end. No server can
+set a cookie after the headers, so the handler now declares itself, and the three guesses are deleted.
+
+An anonymous `GET` set two cookies, which keeps a response out of most CDNs. Monotonic reads across requests need
+state in the browser or a probe for each request. We chose neither by default: a session begins at the first write.
