@@ -23,8 +23,9 @@ def run_shop(class_name: str, directory: Path, database: Database, cluster: Clus
     with zipfile.ZipFile(FENCECACHE.parent / "examples/catalog/target/catalog.jar") as archive:
         archive.extractall(directory / "shop")
     command = [
-        "bash", "-c", LAUNCH_SCRIPT, str(directory / "shop"), class_name, "--server.address=127.0.0.1", "--server.port=0",
-        f"--spring.datasource.url={database.url}", f"--fencecache.seeds=127.0.0.1:{cluster.list_nodes('cache')[0]['port']}",
+        "bash", "-c", LAUNCH_SCRIPT, str(directory / "shop"), class_name,
+        "--server.address=127.0.0.1", "--server.port=0", f"--spring.datasource.url={database.url}",
+        f"--fencecache.seeds=127.0.0.1:{cluster.list_nodes('cache')[0]['port']}",
         f"--fencecache.credential={cluster.read_credential('read')}", "--fencecache.timeout=60s",
         "--fencecache.connect-timeout=60s", *options]
     with subprocess.Popen(command, cwd=FENCECACHE.parent, stdout=subprocess.PIPE, text=True) as server:

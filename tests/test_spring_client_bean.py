@@ -26,7 +26,8 @@ def wait_for_missing_row(browser: Browser) -> None:
         time.sleep(0.05)
 
 
-def test_client_bean_returns_no_older_version_than_template(directory: Path, database: Database, cluster: Cluster) -> None:
+def test_client_bean_returns_no_older_version_than_template(
+        directory: Path, database: Database, cluster: Cluster) -> None:
     database.run_sql("CREATE TABLE product (id int PRIMARY KEY, edit_count int); INSERT INTO product VALUES (1, 0)")
     database.serve_table("product", cluster)
     with run_shop("ClientBeanShop", directory, database, cluster, ALL_READERS) as shop_url:
@@ -40,7 +41,8 @@ def test_client_bean_returns_no_older_version_than_template(directory: Path, dat
         assert browser.fetch_number("/client-version") >= template_version
 
 
-def test_each_user_of_client_bean_gets_error_after_lost_commit(directory: Path, database: Database, cluster: Cluster) -> None:
+def test_each_user_of_client_bean_gets_error_after_lost_commit(
+        directory: Path, database: Database, cluster: Cluster) -> None:
     cluster.start_nodes("--replicas=0")
     cluster.run_command("backup", directory / "store.backup")
     cluster.run_command("put", "product:1", "lost")

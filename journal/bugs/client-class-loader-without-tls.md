@@ -5,5 +5,8 @@ building thread's thread-locals showed Netty's `InternalThreadLocalMap` with onl
 initializer of `ByteBufUtil` creates. The test used only TLS, whose context is built on a thread of the client
 and initializes that class there first.
 
-Removing the thread-local in `close()` would miss a client that another thread closes. The runtime is now constructed on
-a new thread too. The test runs with and without TLS, and builds, uses and closes on three threads that live on.
+Removing the thread-local in `close()` would miss a client that another thread closes. Constructing only the runtime on
+a new thread was a wrong guess: `-Xlog:class+init` showed that the engine initializes the class, when it encodes
+the seeds with `MembershipCodec`. The whole client is now constructed on a new thread.
+
+The test failed in both cases without TLS before that. It builds, uses and closes on three threads that live on.

@@ -331,28 +331,9 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
       if (seeds.isEmpty()) {
         throw new IllegalArgumentException("seeds must have at least one host:port address");
       }
-      NettyRuntime ownedRuntime = null;
-      NodeContext context = runtime;
-      if (context == null) {
-        boolean isLoopbackOnly = !transportSet && !transport.credential().isEmpty();
-        if (isLoopbackOnly) {
-          seeds.forEach(Builder::checkLoopbackSeed);
-        }
-        String id = clientId == null ? "client-" + UUID.randomUUID() : clientId;
-        ownedRuntime = NettyRuntime.createForApplication(id, transport);
-        if (isLoopbackOnly) {
-          ownedRuntime.setConnectionGuard(member -> describeExposure("member", member));
-        }
-        context = ownedRuntime;
-      }
-      var client =
-          new FenceCacheClient(
-              new ClientEngine(context, seeds, settings),
-              context,
-              settings.timeout(),
-              ownedRuntime,
-              historyChangeListener);
-      client.engine.start();
+      // Both the runtime and the engine initialize Netty's classes.
+      FenceCacheClient client =
+          runtime == null ? NettyRuntime.callOnNewThread(this::startClient) : startClient();
       try {
         if (!connectTimeout.isZero()) {
           client.awaitFirstProbe(connectTimeout, seeds);
@@ -371,6 +352,32 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
         e.fillInStackTrace();
         throw e;
       }
+      return client;
+    }
+
+    private FenceCacheClient startClient() {
+      NettyRuntime ownedRuntime = null;
+      NodeContext context = runtime;
+      if (context == null) {
+        boolean isLoopbackOnly = !transportSet && !transport.credential().isEmpty();
+        if (isLoopbackOnly) {
+          seeds.forEach(Builder::checkLoopbackSeed);
+        }
+        String id = clientId == null ? "client-" + UUID.randomUUID() : clientId;
+        ownedRuntime = new NettyRuntime(id, transport);
+        if (isLoopbackOnly) {
+          ownedRuntime.setConnectionGuard(member -> describeExposure("member", member));
+        }
+        context = ownedRuntime;
+      }
+      var client =
+          new FenceCacheClient(
+              new ClientEngine(context, seeds, settings),
+              context,
+              settings.timeout(),
+              ownedRuntime,
+              historyChangeListener);
+      client.engine.start();
       return client;
     }
 

@@ -92,9 +92,11 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
     connections = new ConnectionSet(settings.maxBufferedBytes());
   }
 
-  /** Creates a runtime without leaving Netty's thread-locals on the calling thread. */
-  public static NettyRuntime createForApplication(String nodeId, TransportSettings settings) {
-    return NettyDefaults.callOnNewThread(() -> new NettyRuntime(nodeId, settings));
+  /**
+   * Runs {@code factory} on a new thread, so that Netty leaves no thread-local on the calling one.
+   */
+  public static <T> T callOnNewThread(Supplier<T> factory) {
+    return NettyDefaults.callOnNewThread(factory);
   }
 
   /**
