@@ -1,4 +1,4 @@
-"""Runs the parts of the independent check."""
+"""Runs the checks that also have a script of their own."""
 
 import subprocess
 
@@ -9,5 +9,11 @@ SLOW_PARTS = ["store", "postgres", "restores", "interfaces", "browser"]
 
 
 @pytest.mark.parametrize("part", ["promotion", *(pytest.param(part, marks=pytest.mark.slow) for part in SLOW_PARTS)])
-def test_finds_no_violation(part: str) -> None:
+def test_independent_check_finds_no_violation(part: str) -> None:
     assert subprocess.run([FENCECACHE.parent / "scripts/check-independently", "--only", part]).returncode == 0
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("script", ["check-limits", "check-power-loss"])
+def test_script_passes(script: str) -> None:
+    assert subprocess.run([FENCECACHE.parent / "scripts" / script]).returncode == 0

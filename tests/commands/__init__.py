@@ -1,0 +1,1 @@
+"""The checks and benchmarks that the scripts of scripts/ run on a harness cluster."""
