@@ -15,7 +15,7 @@ def test_store_commits_after_crash_while_a_member_is_down(cluster: Cluster) -> N
     connection = cluster.connect_gateway()
     put_value(connection, "product:1", "Lamp")
     cluster.run_command("stop", "primary-1")
-    os.kill(next(node["pid"] for node in cluster.list_nodes("primary_group") if node["id"] == "primary-2"), signal.SIGKILL)
+    os.kill(cluster.read_nodes()["primary-2"]["pid"], signal.SIGKILL)
     cluster.run_command("stop", "primary-2")
 
     cluster.run_command("start", "primary-2", "--timeout=10", check=False)

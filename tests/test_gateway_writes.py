@@ -82,7 +82,8 @@ def test_only_order_of_draws_decides_between_connections(cluster: Cluster, conne
     permit = draw_permit(connection)
     resolve_command(connection, "DB.DELETE", "title:2", "PERMIT", resolve_command(connection, "DB.PERMIT"))
     with socket.create_connection(("127.0.0.1", cluster.list_nodes("gateway")[0]["resp_port"]), TIMEOUT_S) as late:
-        late.sendall(b"AUTH %b\r\nDB.PUT title:2 x PERMIT %b\r\n" % (cluster.read_credential("commit").encode(), permit))
+        late.sendall(
+            b"AUTH %b\r\nDB.PUT title:2 x PERMIT %b\r\n" % (cluster.read_credential("commit").encode(), permit))
         late.shutdown(socket.SHUT_WR)
         assert late.makefile().readlines()[1].startswith("-SUPERSEDED")
 
@@ -113,7 +114,8 @@ def test_repeat_of_unresolved_write_keeps_later_write(cluster: Cluster, connecti
 
 
 def test_queued_write_keeps_later_write_of_other_connection(database: Database, cluster: Cluster) -> None:
-    database.run_sql("CREATE TABLE account (id int PRIMARY KEY, balance int); INSERT INTO account VALUES (1, 0), (2, 0)")
+    database.run_sql(
+        "CREATE TABLE account (id int PRIMARY KEY, balance int); INSERT INTO account VALUES (1, 0), (2, 0)")
     database.serve_table("account", cluster)
     other_client, stalled_client = cluster.connect_gateway(), cluster.connect_gateway()
     commands = [create_put(stalled_client, key, '{"balance":1}') for key in ("account:2", "account:1")]

@@ -23,7 +23,9 @@ CREATE TRIGGER overwrite_title AFTER INSERT ON product FOR EACH ROW WHEN (NEW.id
 """
 
 
-@expect_failure("the attempt's deadline is a time of the server's wall clock, which steps back by less than its run time", is_race=True)
+@expect_failure(
+    "the attempt's deadline is a time of the server's wall clock, which steps back by less than its run time",
+    is_race=True)
 def test_timed_out_commit_keeps_later_write_after_backward_clock_step(database: Database, cluster: Cluster) -> None:
     database.run_sql(CLOCK_SQL)
     database.run_sql(TABLE_SQL)

@@ -13,7 +13,8 @@ def test_repeated_slow_commit_succeeds_beside_other_writer(database: Database, c
         CREATE TABLE product (id int PRIMARY KEY, edit_count int); INSERT INTO product VALUES (0, 0);
         CREATE FUNCTION count_edit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
           PERFORM pg_sleep(4); UPDATE product SET edit_count = edit_count + 1 WHERE id = 0; RETURN NULL; END $$;
-        CREATE TRIGGER count_edit AFTER INSERT ON product FOR EACH ROW WHEN (NEW.id = 2) EXECUTE FUNCTION count_edit()""")
+        CREATE TRIGGER count_edit AFTER INSERT ON product FOR EACH ROW WHEN (NEW.id = 2)
+          EXECUTE FUNCTION count_edit()""")
     database.serve_table("product", cluster)
     connection = cluster.connect_gateway()
     put_value(connection, "product:1", "{}")

@@ -56,8 +56,10 @@ def test_unconfirmed_server_refuses_ddl_without_event_trigger(
         database: Database, copy: Database, cluster: Cluster, statement: str) -> None:
     database.run_sql("CREATE ROLE shop LOGIN; ALTER DATABASE postgres OWNER TO shop; SET ROLE shop;"
                      " CREATE TABLE product (id int PRIMARY KEY, title text) PARTITION BY LIST (id)")
-    cluster.run_command("postgres", "install", "--url", database.url.replace("user=postgres", "user=shop"), "--table", "product")
-    database.run_sql("CREATE TABLE product_1 PARTITION OF product FOR VALUES IN (1); INSERT INTO product VALUES (1, 'Lamp')")
+    cluster.run_command(
+        "postgres", "install", "--url", database.url.replace("user=postgres", "user=shop"), "--table", "product")
+    database.run_sql(
+        "CREATE TABLE product_1 PARTITION OF product FOR VALUES IN (1); INSERT INTO product VALUES (1, 'Lamp')")
     start_copy(database, copy, "--write-recovery-conf")
     copy.run_program("pg_ctl", "promote")
 
@@ -65,8 +67,11 @@ def test_unconfirmed_server_refuses_ddl_without_event_trigger(
 
 
 @expect_failure("the audit trigger fails under fencecache's search_path, so the partition gets no trigger")
-def test_unconfirmed_server_refuses_truncate_with_audit_trigger(database: Database, copy: Database, cluster: Cluster) -> None:
-    database.run_sql("CREATE TABLE product (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE ddl_log (tag text);"
+def test_unconfirmed_server_refuses_truncate_with_audit_trigger(
+    database: Database, copy: Database, cluster: Cluster
+) -> None:
+    database.run_sql("CREATE TABLE product (id int PRIMARY KEY) PARTITION BY LIST (id);"
+                     " CREATE TABLE ddl_log (tag text);"
                      " CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql"
                      " AS 'BEGIN INSERT INTO ddl_log VALUES (TG_TAG); END';"
                      " CREATE EVENT TRIGGER log_ddl ON ddl_command_end EXECUTE FUNCTION log_ddl()")
@@ -104,7 +109,9 @@ def test_promoted_standby_of_restored_dump_refuses_write(database: Database, cop
 
 
 @expect_failure("the copy has no trigger")
-def test_promoted_copy_from_before_installation_refuses_write(database: Database, copy: Database, cluster: Cluster) -> None:
+def test_promoted_copy_from_before_installation_refuses_write(
+    database: Database, copy: Database, cluster: Cluster
+) -> None:
     database.run_sql(TABLE_SQL)
     start_copy(database, copy, "--write-recovery-conf")
     copy.run_program("pg_ctl", "promote")
@@ -193,7 +200,8 @@ def test_rebuilt_candidate_that_lacks_commit_is_not_confirmed(
         database.start_server()
 
 
-@expect_failure("the promoted server's origin cannot see the revert, or the servers' clocks put it before the confirmation")
+@expect_failure(
+    "the promoted server's origin cannot see the revert, or the servers' clocks put it before the confirmation")
 @pytest.mark.parametrize("is_clock_ahead", [False, True])
 def test_reverted_server_gives_no_stale_read(
         database: Database, copy: Database, cluster: Cluster, is_clock_ahead: bool) -> None:

@@ -19,10 +19,13 @@ def create_standby(directory: Path) -> Iterator[Database]:
 
 
 @expect_failure("the primary's origin takes its older file for a change to unpromotable")
-def test_commit_survives_promotion_with_different_files(database: Database, standby: Database, cluster: Cluster) -> None:
+def test_commit_survives_promotion_with_different_files(
+    database: Database, standby: Database, cluster: Cluster
+) -> None:
     database.run_sql(TABLE_SQL)
     cluster.run_command("postgres", "install", "--url", database.url, "--table", "product")
-    database.run_program("pg_basebackup", "--checkpoint=fast", "--no-sync", "--write-recovery-conf", "--pgdata", standby.directory)
+    database.run_program(
+        "pg_basebackup", "--checkpoint=fast", "--no-sync", "--write-recovery-conf", "--pgdata", standby.directory)
     standby.start_server()
     cluster.start_nodes("--postgres-url", database.url, "--postgres-replica-url", standby.url)
     if commit_title(cluster, "Lamp") is None:

@@ -9,7 +9,7 @@ import time
 from abc import ABC, abstractmethod
 from typing import Any
 
-from .record import Call, Write
+from .record import Call
 from .values import decode_answers, encode_value
 
 HOST = "127.0.0.1"

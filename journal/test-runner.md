@@ -1,0 +1,23 @@
+# Running the tests concurrently
+
+## Problem
+
+CI took 31 to 34 minutes on 32 cores, most of which stayed idle. Maven built and tested the modules in reactor order. Only the classes of `fencecache-cli` ran in parallel, three at a time. The 44 PostgreSQL classes could not, because their fixture reserved no port. The promotion check and the black-box tests followed, one after another. The first failing module hid all later results.
+
+## Options
+
+| Option | Result |
+|---|---|
+| `mvn -T` with `forkCount` | Not built. A module's tests still wait for the tests of the modules that it depends on, so PostgreSQL, the launcher and the command line stay in sequence. Each module also has its own fork limit, and nothing bounds their sum. |
+| One `mvn failsafe:integration-test` per module | Not built. Without the `package` phase, Maven 3.8 finds the other modules only if they are installed. With it, the shaded jars are rewritten while other tests use them. |
+| Build once, then schedule JUnit's console launcher and pytest from one queue | Chosen. `mvn verify` still works, serially. |
+| Clone an `initdb` template | Rejected. `initdb` takes 1.0 s and a copy 0.08 s, so about 100 servers would save 90 s of job time, which is 10 s of the run. All copies would share one `system_identifier`, by which the product tells databases apart. |
+| Error Prone in the main build | Rejected. The build with the linters took 209 s and 12 CPU minutes on the shared machine, against 30 s without, and every test waited for it. It now runs in a copy of the sources at the lowest priority. |
+
+The risk of concurrency is a test that misses a deadline for lack of CPU. So a job declares its cores, at most one starts every 0.4 s, and none starts while the CPUs are over 70% busy.
+
+## Wrong guesses
+
+- The tests of the shaded jars need a class path that only Failsafe composes, so they first ran inside the build. Within minutes one of them found a class loader leak, timed out twice, and kept every other test from starting. They are now a job that runs Maven in a copy.
+- `-DskipTests` does not skip integration tests in Failsafe 3.6.1. The build now stops at `package`.
+- The load limit starved runs on a machine that other work kept busy. `--cores` therefore turns it off.
