@@ -41,12 +41,12 @@ final class BatchLog {
   /**
    * The writes at one position.
    *
-   * @param writeNumbers parallel to {@code keys}
+   * @param writeIds parallel to {@code keys}
    * @param prefixes every key with one of them counts as written
    * @param causes parallel to {@code prefixes}
    */
   record Page(
-      Cursor end, List<Key> keys, long[] writeNumbers, List<String> prefixes, List<String> causes) {
+      Cursor end, List<Key> keys, long[] writeIds, List<String> prefixes, List<String> causes) {
     /** Decodes a row of {@code fencecache.read_pages}. */
     static Page decodeRow(Row row) {
       return new Page(
@@ -54,7 +54,7 @@ final class BatchLog {
               row.getLong("page_position"),
               row.isNull("next_cursor") ? "" : row.getString("next_cursor")),
           row.getStrings("keys").stream().map(Key::of).toList(),
-          row.getLongs("write_numbers"),
+          row.getLongs("write_ids"),
           row.getStrings("prefixes"),
           row.getStrings("causes"));
     }
@@ -67,10 +67,10 @@ final class BatchLog {
    */
   record SequencedWrite(long position, long slotSequence, boolean isLast) {}
 
-  /** Writes to different keys can have the same odd number. */
-  private record WriteId(Key key, long writeNumber) {}
+  /** Concurrent writes to different keys can have the same id. */
+  private record IndexKey(Key key, long writeId) {}
 
-  private final LinkedHashMap<WriteId, SequencedWrite> writesById = new LinkedHashMap<>();
+  private final LinkedHashMap<IndexKey, SequencedWrite> writesById = new LinkedHashMap<>();
   private final Lineage lineage;
   private final Outbox outbox;
   private LogPosition head;
@@ -115,8 +115,8 @@ final class BatchLog {
   }
 
   /** Returns null for a write that is unsequenced, old or in a large batch. */
-  @Nullable SequencedWrite findWrite(Key key, long writeNumber) {
-    return writesById.get(new WriteId(key, writeNumber));
+  @Nullable SequencedWrite findWrite(Key key, long writeId) {
+    return writesById.get(new IndexKey(key, writeId));
   }
 
   void advanceHead(long position) {
@@ -132,21 +132,21 @@ final class BatchLog {
     for (int index = 0; index < earlyPrefixCount; index++) {
       addPrefixRecords(position - earlyPrefixCount + index, page.prefixes.get(index));
     }
-    var lastNumbers = new HashMap<Key, Long>();
+    var lastIds = new HashMap<Key, Long>();
     if (isWholeBatch && page.prefixes.isEmpty()) {
       for (int index = 0; index < page.keys.size(); index++) {
-        lastNumbers.merge(page.keys.get(index), page.writeNumbers[index], Math::max);
+        lastIds.merge(page.keys.get(index), page.writeIds[index], Math::max);
       }
     }
     for (int index = 0; index < page.keys.size(); index++) {
       Key key = page.keys.get(index);
-      long writeNumber = page.writeNumbers[index];
+      long writeId = page.writeIds[index];
       long slotSequence = outbox.addRecord(position, key, false);
       if (isWholeBatch) {
         writesById.put(
-            new WriteId(key, writeNumber),
+            new IndexKey(key, writeId),
             new SequencedWrite(
-                position, slotSequence, lastNumbers.getOrDefault(key, 0L) == writeNumber));
+                position, slotSequence, lastIds.getOrDefault(key, 0L) == writeId));
       }
     }
     for (String prefix : page.prefixes.subList(earlyPrefixCount, page.prefixes.size())) {

@@ -84,7 +84,7 @@ final class CommitQueue {
     boolean wasBlocked;
     int conflictCount;
 
-    /** Whether another call with the same chosen request id was queued when this one arrived. */
+    /** Whether another call with the same request id was queued when this one arrived. */
     boolean isRepeat;
 
     /** The earliest start of another {@link Pool#NON_WAITING} attempt. */
@@ -110,7 +110,7 @@ final class CommitQueue {
   /** The key prefixes whose commits must run alone, with their bytes. */
   private final Map<String, byte[]> exclusivePrefixes = new HashMap<>();
 
-  private final Map<RequestId, Integer> entryCountsByChosenId = new HashMap<>();
+  private final Map<RequestId, Integer> entryCountsByRepeatableId = new HashMap<>();
   private final Map<Pool, Integer> attemptCounts = new EnumMap<>(Pool.class);
   private long queuedBytes;
   private long groupStartNanos;
@@ -132,14 +132,14 @@ final class CommitQueue {
 
   void addCommit(PendingCommit commit) {
     var entry = new Entry(commit, context.getClock().readNanos());
-    RequestId chosenId = commit.findChosenId();
-    entry.isRepeat = chosenId != null && entryCountsByChosenId.containsKey(chosenId);
+    RequestId repeatableId = commit.findRepeatableId();
+    entry.isRepeat = repeatableId != null && entryCountsByRepeatableId.containsKey(repeatableId);
     if (entries.size() >= MAX_QUEUED_COMMIT_COUNT || queuedBytes >= MAX_QUEUED_BYTES) {
       refuseCommit(entry);
       return;
     }
-    if (chosenId != null) {
-      entryCountsByChosenId.merge(chosenId, 1, Integer::sum);
+    if (repeatableId != null) {
+      entryCountsByRepeatableId.merge(repeatableId, 1, Integer::sum);
     }
     entry.mustRunAlone =
         commit.getKeys().size() > MAX_SHARING_ROW_COUNT || hasExclusivePrefix(commit);
@@ -391,10 +391,10 @@ final class CommitQueue {
     if (entry.commit.isFinished()) {
       entries.remove(entry);
       queuedBytes -= entry.byteCount;
-      RequestId chosenId = entry.commit.findChosenId();
-      if (chosenId != null) {
-        entryCountsByChosenId.computeIfPresent(
-            chosenId, (_, count) -> count > 1 ? count - 1 : null);
+      RequestId repeatableId = entry.commit.findRepeatableId();
+      if (repeatableId != null) {
+        entryCountsByRepeatableId.computeIfPresent(
+            repeatableId, (_, count) -> count > 1 ? count - 1 : null);
       }
     }
     scheduleSingleStart();

@@ -2,9 +2,10 @@ package dev.fencecache.postgres;
 
 import dev.fencecache.core.data.CommitAttempt;
 import dev.fencecache.core.data.Key;
-import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.RequestKind;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.postgres.jdbc.IsolationLevel;
@@ -27,6 +28,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,10 @@ final class CommitStatement {
     APPLIED,
     REPEATED,
     REFUSED,
+    CANCELLED,
+    SUPERSEDED_PERMIT,
+    EXPIRED_PERMIT,
+    UNDRAWN_PERMIT,
     REUSED_ID,
     FORGOTTEN_ID,
     EXPIRED,
@@ -86,9 +92,15 @@ final class CommitStatement {
     }
 
     long getRepeatedSecond() {
-      return transaction.callerChosenId()
-          ? transaction.requestId().getGeneratedSecond()
-          : RequestId.NO_TIME;
+      return isOutcomeQuery() ? transaction.requestId().getGeneratedSecond() : RequestId.NO_TIME;
+    }
+
+    boolean isOutcomeQuery() {
+      return transaction.kind() == RequestKind.OUTCOME_QUERY;
+    }
+
+    Permit getPermit() {
+      return Objects.requireNonNullElse(transaction.findPermit(), NO_PERMIT);
     }
   }
 
@@ -103,7 +115,7 @@ final class CommitStatement {
    */
   record Result(
       Outcome outcome,
-      long[] writeNumbers,
+      long[] writeIds,
       long[] versions,
       boolean hasSameValues,
       long @Nullable [] indirectKeyHashes,
@@ -113,7 +125,7 @@ final class CommitStatement {
   /**
    * A {@code fencecache.api_write}.
    *
-   * @param stage a condition on a key that the group has written needs a later stage
+   * @param stage a condition or a permit on a key that the group has written needs a later stage
    * @param step orders the writes of one key. Neither is used if the order of all writes matters
    */
   private record PlannedWrite(
@@ -129,6 +141,8 @@ final class CommitStatement {
     }
   }
 
+  private static final Permit NO_PERMIT = new Permit(0, -1);
+
   /** The commit waits for the synchronous standbys, whatever the role or a trigger has set. */
   private static final String SQL =
       """
@@ -140,7 +154,8 @@ final class CommitStatement {
         SELECT ROW(w.*)::fencecache.api_write
           FROM unnest(?::integer[], ?::uuid[], ?::bytea[], ?::integer[], ?::text[], ?::text[],
                       ?::bytea[], ?::bigint[], ?::integer[], ?::interval[], ?::bigint[],
-                      ?::bigint[], ?::bigint[], ?::bigint[], ?::text[], ?::bigint[], ?::bigint[]) w))
+                      ?::bigint[], ?::bigint[], ?::bigint[], ?::text[], ?::bigint[], ?::bigint[],
+                      ?::bigint[], ?::bigint[], ?::boolean[]) w))
        ORDER BY index;
       SELECT fencecache.require_current_tables(?::uuid, ?::text[]),
              set_config('client_min_messages', 'warning', true),
@@ -178,7 +193,7 @@ final class CommitStatement {
    * Returns a result per transaction, once the synchronous standbys have each commit that it
    * reports.
    *
-   * @param requestRetention how long generated request ids are kept
+   * @param requestRetention how long outcomes are kept
    * @param wasBlocked whether an earlier attempt had a lock timeout
    */
   static List<Result> applyTransactions(
@@ -211,14 +226,7 @@ final class CommitStatement {
             writes.stream().map(planned -> planned.write.value()).toArray(byte[][]::new),
             writes.stream().mapToLong(planned -> planned.write.expectedVersion()).toArray(),
             writes.stream().mapToInt(PlannedWrite::stage).toArray(),
-            writes.stream()
-                .map(
-                    planned ->
-                        planned.request.transaction.callerChosenId()
-                            ? Limits.CHOSEN_REQUEST_ID_RETENTION
-                            : requestRetention)
-                .map(Duration::toString)
-                .toArray(String[]::new),
+            writes.stream().map(_ -> requestRetention.toString()).toArray(String[]::new),
             writes.stream().mapToLong(planned -> planned.request.getRepeatedSecond()).toArray(),
             writes.stream().mapToLong(planned -> planned.request.startPosition).toArray(),
             writes.stream().mapToLong(planned -> planned.request.getWriterId()).toArray(),
@@ -226,6 +234,9 @@ final class CommitStatement {
             writes.stream().map(planned -> planned.request.rejection).toArray(String[]::new),
             writes.stream().mapToLong(planned -> planned.request.getMaxEpoch()).toArray(),
             writes.stream().mapToLong(planned -> planned.request.deadlineMicros).toArray(),
+            writes.stream().mapToLong(planned -> planned.request.getPermit().historyId()).toArray(),
+            writes.stream().mapToLong(planned -> planned.request.getPermit().number()).toArray(),
+            writes.stream().map(planned -> planned.request.isOutcomeQuery()).toArray(Boolean[]::new),
             catalog.definitionId(),
             Arrays.stream(keyPrefixes).distinct().toArray(String[]::new),
             writes.size() + Receipt.MAX_INDIRECT_KEY_COUNT + 1);
@@ -261,7 +272,7 @@ final class CommitStatement {
     }
     List<String> tableNames =
         writes.stream()
-            .filter(planned -> planned.request.rejection == null)
+            .filter(planned -> planned.request.rejection == null && !planned.request.isOutcomeQuery())
             .map(planned -> planned.address.table().table().toSql())
             .distinct()
             .sorted()
@@ -308,7 +319,8 @@ final class CommitStatement {
       for (Write write : transaction.writes()) {
         PlannedWrite earlier = lastWritesByKey.get(write.key());
         if (earlier != null) {
-          boolean isConditional = write.expectedVersion() != Write.ANY_VERSION;
+          boolean isConditional =
+              write.expectedVersion() != Write.ANY_VERSION || transaction.findPermit() != null;
           stage = Math.max(stage, earlier.stage + (isConditional ? 1 : 0));
           step = Math.max(step, earlier.step + 1);
         }
@@ -327,7 +339,7 @@ final class CommitStatement {
   private static RowAddress resolveKey(TableCatalog catalog, Request request, Write write)
       throws SQLException {
     RowAddress address = catalog.resolveKey(write.key());
-    if (request.rejection != null) {
+    if (request.rejection != null || request.isOutcomeQuery()) {
       // The key itself can be what is invalid.
       return new RowAddress(address == null ? CachedTable.RESERVED : address.table(), "");
     } else if (address == null) {
@@ -345,7 +357,7 @@ final class CommitStatement {
     Outcome outcome = decodeOutcome(row);
     return new Result(
         outcome,
-        row.getLongs("write_numbers"),
+        row.getLongs("write_ids"),
         row.getLongs("versions"),
         row.isTrue("has_same_values"),
         outcome == Outcome.APPLIED ? indirectKeyHashes : null,

@@ -38,8 +38,7 @@ public final class DeploymentCheck {
       SELECT extract(epoch FROM now() - checkpoint_at)::bigint AS checkpoint_age_s,
              (SELECT count(*) FROM fencecache.outbox) AS outbox_row_count,
              pg_size_pretty(pg_total_relation_size('fencecache.outbox')) AS outbox_size,
-             (SELECT count(*) FROM fencecache.key_version WHERE is_deleted) AS tombstone_count,
-             pg_size_pretty(pg_total_relation_size('fencecache.key_version')) AS version_size
+             pg_size_pretty(pg_total_relation_size('fencecache.write_summary')) AS version_size
         FROM fencecache.history
       """;
 
@@ -185,11 +184,10 @@ public final class DeploymentCheck {
     long rowCount = growth.getLong("outbox_row_count");
     addFinding(
         Severity.OK,
-        "outbox: %d rows, %s; versions: %d tombstones, %s"
+        "outbox: %d rows, %s; versions: %s"
             .formatted(
                 rowCount,
                 growth.getString("outbox_size"),
-                growth.getLong("tombstone_count"),
                 growth.getString("version_size")));
     if (ageSeconds > MAX_CHECKPOINT_AGE.toSeconds()) {
       addFinding(

@@ -7,6 +7,7 @@ import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SlotCounts;
@@ -142,6 +143,11 @@ final class FallbackDatabase implements ManagedDatabase, ConnectionHandler {
   @Override
   public void commit(TransactionRequest transaction, Callback<Receipt> callback) {
     database.commit(transaction, callback);
+  }
+
+  @Override
+  public void drawPermits(int count, Callback<List<Permit>> callback) {
+    database.drawPermits(count, callback);
   }
 
   @Override

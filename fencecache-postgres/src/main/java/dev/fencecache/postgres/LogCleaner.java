@@ -25,9 +25,11 @@ final class LogCleaner {
            WHERE id = ? AND checkpoint_position <= ?
           """);
   private static final String TRUNCATE_SQL =
-      wrapStatement("SELECT fencecache.truncate_log(50000) AS has_more");
+      wrapStatement("SELECT fencecache.truncate_log(10000) AS has_more");
   private static final String EXPIRE_SQL =
       wrapStatement("SELECT fencecache.delete_expired_requests(50000) AS has_more");
+  private static final String PERMIT_FLOOR_SQL =
+      wrapStatement("SELECT fencecache.raise_permit_floor(?::interval)");
   private static final String COLLECT_SQL =
       wrapStatement("SELECT fencecache.collect_versions(?, 1000) AS has_more");
 
@@ -76,16 +78,24 @@ final class LogCleaner {
         checkpoint.counts(),
         checkpoint.historyId(),
         checkpoint.position());
+    Sql.runStatements(connection, PERMIT_FLOOR_SQL, settings.requestRetention().toString());
     List<Definition> definitions = catalogCache.reloadCatalog(connection).definitions();
     boolean hasMore;
     do {
-      hasMore = Sql.queryRow(connection, TRUNCATE_SQL).isTrue("has_more");
+      // A sweep compares fingerprints, so the outbox's chunks do not each wait for one.
+      do {
+        hasMore = Sql.queryRow(connection, TRUNCATE_SQL).isTrue("has_more");
+      } while (hasMore && hasTimeLeft(startNanos));
       for (Definition definition : definitions) {
         hasMore |= collectVersions(connection, definition);
       }
       hasMore |= Sql.queryRow(connection, EXPIRE_SQL).isTrue("has_more");
-    } while (hasMore && System.nanoTime() - startNanos < settings.cleanupInterval().toNanos());
+    } while (hasMore && hasTimeLeft(startNanos));
     return hasMore;
+  }
+
+  private boolean hasTimeLeft(long startNanos) {
+    return System.nanoTime() - startNanos < settings.cleanupInterval().toNanos();
   }
 
   /** Returns whether more remains. A table that cannot be read must not stop the whole cleanup. */

@@ -9,6 +9,7 @@ import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.RequestKind;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.Callback;
@@ -67,8 +68,12 @@ final class PendingCommit {
   /** The attempt gets a receipt only in the history in which it starts. */
   Request startAttempt() {
     historyId = sequencer.getLog().getHead().historyId();
-    return new Request(
-        transaction, attempt.findStartPosition(sequencer.getLog().getLineage()), rejection);
+    // The permit floor takes the place of the start position.
+    long startPosition =
+        transaction.findPermit() != null
+            ? Long.MAX_VALUE
+            : attempt.findStartPosition(sequencer.getLog().getLineage());
+    return new Request(transaction, startPosition, rejection);
   }
 
   /** Returns whether the request id of an earlier attempt could expire before another one. */
@@ -85,8 +90,9 @@ final class PendingCommit {
     return failureCount > 0;
   }
 
-  @Nullable RequestId findChosenId() {
-    return transaction.callerChosenId() ? transaction.requestId() : null;
+  /** Returns the request id if another call can have sent it, or else null. */
+  @Nullable RequestId findRepeatableId() {
+    return transaction.kind() != RequestKind.GENERATED ? transaction.requestId() : null;
   }
 
   List<Key> getKeys() {
@@ -113,19 +119,20 @@ final class PendingCommit {
         sequencer.awaitSequencing(
             () ->
                 result.indirectKeyHashes() != null
-                    && sequencer.getLog().findWrite(keys.getFirst(), result.writeNumbers()[0])
+                    && sequencer.getLog().findWrite(keys.getFirst(), result.writeIds()[0])
                         != null,
             () -> sendReceipt(result),
             detail -> fail(ErrorCode.INDETERMINATE, detail));
       }
-      case REFUSED -> {
-        mayHaveCommitted = false;
-        if (result.detail() == null) {
-          fail(ErrorCode.CONFLICT, "a row does not have its expected_version");
-        } else {
-          fail(ErrorCode.INVALID_REQUEST, result.detail());
-        }
-      }
+      case REFUSED ->
+          failWithOutcome(
+              result.detail() == null
+                  ? RequestError.of(ErrorCode.CONFLICT, "a row does not have its expected_version")
+                  : RequestError.of(ErrorCode.INVALID_REQUEST, result.detail()));
+      case CANCELLED -> failWithOutcome(CommitRefusals.CANCELLED);
+      case SUPERSEDED_PERMIT -> failWithOutcome(CommitRefusals.SUPERSEDED_PERMIT);
+      case EXPIRED_PERMIT -> fail(CommitRefusals.EXPIRED_PERMIT);
+      case UNDRAWN_PERMIT -> fail(CommitRefusals.UNDRAWN_PERMIT);
       case FORGOTTEN_ID -> fail(CommitRefusals.FORGOTTEN_ID);
       case EXPIRED -> fail(CommitRefusals.EXPIRED_ATTEMPT);
       case LATE -> fail(CommitRefusals.LATE_ATTEMPT);
@@ -165,6 +172,12 @@ final class PendingCommit {
     fail(RequestError.of(code, detail));
   }
 
+  /** Reports the recorded outcome of the request id, which no attempt can have contradicted. */
+  private void failWithOutcome(RequestError error) {
+    mayHaveCommitted = false;
+    fail(error);
+  }
+
   private void fail(RequestError error) {
     isFinished = true;
     callback.onFailure(
@@ -183,7 +196,7 @@ final class PendingCommit {
     var slotSequences = new long[keys.size()];
     Arrays.fill(slotSequences, OutboxRecord.UNNUMBERED);
     for (int index = 0; index < keys.size(); index++) {
-      SequencedWrite write = log.findWrite(keys.get(index), result.writeNumbers()[index]);
+      SequencedWrite write = log.findWrite(keys.get(index), result.writeIds()[index]);
       isIndexed &= write != null;
       isExact &= write != null && write.isLast();
       if (write != null) {

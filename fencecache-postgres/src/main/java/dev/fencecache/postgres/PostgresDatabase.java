@@ -6,6 +6,7 @@ import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.TransactionRequest;
@@ -87,6 +88,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private final CommitQueue reservedCommitQueue;
 
   private final LogCleaner cleaner;
+  private final PermitDrawer permitDrawer;
   private final TableMonitor tableMonitor;
   private LogPosition head = new LogPosition(LogPosition.NO_HISTORY, 0);
   private List<Timer> timers = List.of();
@@ -125,6 +127,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     reservedCommitQueue =
         new CommitQueue(context, executor, catalogCache, settings.requestRetention());
     tableMonitor = new TableMonitor(context, executor);
+    permitDrawer = new PermitDrawer(executor, sequencer);
     cleaner = new LogCleaner(executor, catalogCache, settings);
   }
 
@@ -180,6 +183,13 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
             error -> rejectCommit(error, callback));
     var commit = new PendingCommit(transaction, resultCallback, sequencer, context.getClock());
     awaitDecision(this::decideNewCommit, () -> commitQueue.addCommit(commit), callback::onFailure);
+  }
+
+  @Override
+  public void drawPermits(int count, Callback<List<Permit>> callback) {
+    if (checkPrimary(callback)) {
+      permitDrawer.drawPermits(count, callback);
+    }
   }
 
   @Override

@@ -45,9 +45,9 @@ final class RowQuery {
   /**
    * A visible write is in no batch yet, so {@code answer.validFrom} is not known.
    *
-   * @param writeNumber that of a row's last write; 0 for a view, whose writes commit in any order
+   * @param writeId that of a row's last write; 0 for a view, whose writes commit in any order
    */
-  record Unsequenced(Answer answer, Key key, long writeNumber) implements Result {}
+  record Unsequenced(Answer answer, Key key, long writeId) implements Result {}
 
   /** The key has no version yet, as after a change to its definition or tables. Read it again. */
   record Untracked(Definition definition) implements Result {}
@@ -74,24 +74,6 @@ final class RowQuery {
     }
   }
 
-  private static final String ROW_WRITES =
-      """
-      SELECT write_number, 0 AS write_count, false AS is_collectable,
-             NOT fencecache.is_sequenced(transaction_id, head.snapshot) AS is_unsequenced
-        FROM fencecache.key_version WHERE key = head.key_prefix || w.primary_key LIMIT 1
-      """;
-  private static final String VIEW_WRITES =
-      """
-      SELECT max(write_number) AS write_number, sum(write_count)::bigint AS write_count,
-             bool_or(is_collectable) AS is_collectable, bool_or(is_unsequenced) AS is_unsequenced
-        FROM (SELECT write_number, write_count, absent_since IS NOT NULL AS is_collectable,
-                     false AS is_unsequenced
-                FROM fencecache.view_version WHERE key = head.key_prefix || w.primary_key
-              UNION ALL
-              SELECT write_number, 1, false, NOT fencecache.is_sequenced(transaction_id, head.snapshot)
-                FROM fencecache.outbox
-               WHERE is_view AND key COLLATE "POSIX" = head.key_prefix || w.primary_key) writes
-      """;
   private static final String KEEP_SQL =
       Sql.wrapInTransaction(
           "SELECT fencecache.keep_view_versions(?)",
@@ -383,7 +365,7 @@ final class RowQuery {
         ? new Unsequenced(
             answer,
             Key.of(row.getString("unsequenced_key")),
-            definition instanceof CachedView ? 0 : row.getLong("write_number"))
+            definition instanceof CachedView ? 0 : row.getLong("unsequenced_id"))
         : new Sequenced(answer);
   }
 
@@ -420,22 +402,20 @@ final class RowQuery {
                LATERAL (SELECT CASE WHEN w.primary_key IS NOT NULL THEN substr(%s, 1, %s) END
                         OFFSET 0) computed (value)
          WHERE previous.index < ? AND previous.total_bytes <= ?)
-      SELECT w.index, w.value, w.total_bytes, head.history_id, head.position, v.write_number,
-             CASE WHEN v.is_unsequenced THEN head.key_prefix || w.primary_key END AS unsequenced_key,
-             CASE WHEN v.is_unsequenced AND NOT pg_is_in_recovery()
+      SELECT w.index, w.value, w.total_bytes, head.history_id, head.position, v.unsequenced_id,
+             CASE WHEN v.unsequenced_id IS NOT NULL THEN head.key_prefix || w.primary_key END AS unsequenced_key,
+             CASE WHEN v.unsequenced_id IS NOT NULL AND NOT pg_is_in_recovery()
                   THEN NOT (SELECT fencecache.has_current_history()) ELSE false END AS follows_history,
              CASE WHEN v.is_collectable THEN head.key_prefix || w.primary_key END AS collectable_key,
-             fencecache.compute_version(head.cached, coalesce(v.write_number, 0))
-               + coalesce(v.write_count, 0) AS version
-        FROM head JOIN fetched w ON w.index > 0
-        LEFT JOIN LATERAL (%s) v ON true
+             fencecache.compute_version(head.cached, v.write_number) + v.write_count AS version
+        FROM head JOIN fetched w ON w.index > 0,
+             fencecache.summarize_writes(head.key_prefix || w.primary_key, head.snapshot) v
       %s
       """
                 .formatted(
                     fingerprintId,
                     definition.createValueExpression(),
                     Limits.MAX_VALUE_BYTES + 1,
-                    definition instanceof CachedView ? VIEW_WRITES : ROW_WRITES,
                     fingerprint.isTrue("has_user_type")
                         ? createTypeCheck(definition, fingerprintId)
                         : ""),

@@ -262,7 +262,7 @@ final class RowReader {
     return result instanceof Sequenced
         || result instanceof Refused
         || (result instanceof Unsequenced row
-            && sequencer.getLog().findWrite(row.key(), row.writeNumber()) != null);
+            && sequencer.getLog().findWrite(row.key(), row.writeId()) != null);
   }
 
   private void completePrimaryRead(Read read, List<Result> results) {
@@ -303,7 +303,7 @@ final class RowReader {
 
   private Answer assignPosition(Unsequenced row) {
     Answer answer = row.answer();
-    SequencedWrite write = sequencer.getLog().findWrite(row.key(), row.writeNumber());
+    SequencedWrite write = sequencer.getLog().findWrite(row.key(), row.writeId());
     long validFrom = write == null ? sequencer.getLog().getHead().position() : write.position();
     long validThrough = write != null && write.isLast() ? validFrom : answer.validThrough();
     return new Answer(

@@ -80,7 +80,7 @@ record TableLocks(String lockStatements, String checkStatement) {
   }
 
   private static String formatWriteLock(List<String> targets) {
-    return "LOCK %sfencecache.key_version IN ROW EXCLUSIVE MODE"
+    return "LOCK %sfencecache.outbox IN ROW EXCLUSIVE MODE"
         .formatted(targets.stream().map(target -> target + ", ").collect(Collectors.joining()));
   }
 

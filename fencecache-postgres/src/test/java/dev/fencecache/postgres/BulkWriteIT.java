@@ -86,7 +86,7 @@ class BulkWriteIT extends PostgresFixture {
     String lowerLimits =
         """
         DO $$ BEGIN
-          EXECUTE (SELECT replace(replace(pg_get_functiondef(tgfoid), '100003', '1'), '3000000', '10')
+          EXECUTE (SELECT replace(replace(pg_get_functiondef(tgfoid), '1009', '1'), '3000000, 100', '10, 1')
                      FROM pg_trigger
                     WHERE tgrelid = 'product'::regclass AND tgname = 'fencecache_record_write');
         END $$;

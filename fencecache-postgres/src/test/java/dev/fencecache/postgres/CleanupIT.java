@@ -4,16 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
-import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.SlotCounts;
-import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -81,25 +79,27 @@ class CleanupIT extends PostgresFixture {
   }
 
   @Test
-  void keepsChosenRequestIdAfterGeneratedOnesExpire() {
-    var chosen =
-        new TransactionRequest(
-            new RequestId(1, 2),
-            List.of(TestOrigin.createWrite("product:1", "{\"price\": 11}")),
-            /* callerChosenId= */ true);
-    Receipt receipt = origin.startCommit(chosen).join();
-    origin.commit(TestOrigin.createWrite("product:1", "{\"price\": 12}"));
+  void expiresPermitBeforeCollectingLaterDelete() throws SQLException {
+    Permit permit = origin.drawPermit();
+    runSql("DELETE FROM product WHERE id = 1");
 
-    TestOrigin.waitUntil(
-        () -> queryLong(connection, "SELECT count(*) FROM fencecache.request") < 2);
+    waitForRowCounts(0);
 
-    assertThat(origin.startCommit(chosen).join().versions()).isEqualTo(receipt.versions());
-    assertThat(origin.readText("product:1")).contains("12");
-    assertThat(
-            queryLong(
-                connection,
-                "SELECT extract(epoch FROM expires_at - installed_at) FROM fencecache.request, fencecache.installation"))
-        .isGreaterThanOrEqualTo(600);
+    assertThat(origin.runCommit(permit, TestOrigin.createWrite("product:1", "{}")))
+        .isEqualTo("EXPIRED");
+    assertThat(origin.readText("product:1")).isNull();
+  }
+
+  @Test
+  void raisesVersionOfRowThatReturnsAfterManyWritesAndCollection() throws SQLException {
+    runSql("DO $$ BEGIN FOR i IN 1 .. 5000 LOOP UPDATE product SET price = i WHERE id = 1; END LOOP; END $$");
+    long version = origin.read("product:1").version();
+    runSql("DELETE FROM product WHERE id = 1");
+
+    waitForRowCounts(0);
+    runSql("INSERT INTO product VALUES (1)");
+
+    assertThat(origin.read("product:1").version()).isGreaterThan(version);
   }
 
   @Test
@@ -128,18 +128,16 @@ class CleanupIT extends PostgresFixture {
     waitForRowCounts(1);
     assertThat(
             queryLong(
-                connection, "SELECT count(*) FROM fencecache.key_version WHERE key = 'page:1'"))
+                connection, "SELECT count(*) FROM fencecache.write_summary WHERE key = 'page:1'"))
         .isOne();
   }
 
   @Test
-  void collectsTombstoneAfterBulkReloadOfDeletedRows() throws SQLException {
+  void collectsSummaryOfDeletedRowAmongManyLiveOnes() throws SQLException {
     String insertSql = "INSERT INTO product SELECT generate_series(3, 60000)";
     runSql(insertSql);
     runSql("BEGIN; DELETE FROM product WHERE id > 2; " + insertSql + "; COMMIT");
-    String sweepCountSql = "SELECT count(sweep_after_key) FROM fencecache.cached_table";
-    origin.probe();
-    TestOrigin.waitUntil(() -> queryLong(connection, sweepCountSql) == 0);
+    waitForRowCounts(59_998);
     long version = origin.read("product:10").version();
 
     runSql("DELETE FROM product WHERE id = 9999");
@@ -148,7 +146,7 @@ class CleanupIT extends PostgresFixture {
         () ->
             queryLong(
                     connection,
-                    "SELECT count(*) FROM fencecache.key_version WHERE key = 'product:9999'")
+                    "SELECT count(*) FROM fencecache.write_summary WHERE key = 'product:9999'")
                 == 0);
     assertThat(origin.read("product:10").version()).isEqualTo(version);
   }
@@ -179,13 +177,15 @@ class CleanupIT extends PostgresFixture {
     assertThatThrownBy(() -> restarted.readOutbox(start)).hasMessageContaining("TRUNCATED");
   }
 
-  private void waitForRowCounts(int versionRowCount) {
-    Map.of("outbox", 0, "request", 0, "batch", 1, "key_version", versionRowCount)
-        .forEach(
-            (table, expectedCount) ->
-                TestOrigin.waitUntil(
-                    () ->
-                        queryLong(connection, "SELECT count(*) FROM fencecache." + table)
-                            == expectedCount));
+  private void waitForRowCounts(int summaryCount) {
+    String query =
+        """
+        SELECT ((SELECT count(*) FROM fencecache.outbox), (SELECT count(*) FROM fencecache.request),
+                (SELECT count(*) FROM fencecache.key_lock), (SELECT count(*) FROM fencecache.batch),
+                (SELECT count(*) FROM fencecache.write_summary)) = (0, 0, 0, 1, %d) AS is_reached
+        """
+            .formatted(summaryCount);
+    TestOrigin.waitUntil(
+        () -> queryLong(connection, "SELECT is_reached::integer FROM (" + query + ") counts") == 1);
   }
 }

@@ -12,6 +12,7 @@ import dev.fencecache.postgres.schema.TableCatalog;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
@@ -54,20 +55,44 @@ class CommitAttemptIT extends PostgresFixture {
   }
 
   @Test
-  void refusesRepeatOfForgottenGeneratedId() throws SQLException {
+  void answersOutcomeQueryAndCancelsUnknownId() {
+    long second = Instant.now().getEpochSecond() + 60;
+    TransactionRequest committed = createGenerated(second);
+    long[] versions = origin.startCommit(committed).join().versions();
+    origin.commit(createPriceWrite(1, 12));
+    TransactionRequest delayed = createGenerated(second + 1);
+
+    assertThat(origin.startCommit(committed.toOutcomeQuery()).join().versions()).isEqualTo(versions);
+    assertThat(runCommit(delayed.toOutcomeQuery())).isEqualTo("CANCELLED");
+    assertThat(runCommit(delayed)).isEqualTo("CANCELLED");
+    assertThat(readPrice(1)).isEqualTo(12);
+  }
+
+  @Test
+  void reportsUnknownOutcomeOfIdFromBeforeInstallation() {
+    TransactionRequest earlier = createGenerated(Instant.now().getEpochSecond() - 300);
+
+    assertThat(runCommit(earlier.toOutcomeQuery())).isEqualTo("INDETERMINATE");
+  }
+
+  @Test
+  void reportsUnknownOutcomeOfForgottenGeneratedId() throws SQLException {
+    runSql("UPDATE fencecache.forgotten_request SET generated_seconds = '{}'");
     // More separate seconds than the database keeps ranges, and one far from the others.
     List<TransactionRequest> transactions =
         LongStream.concat(
                 LongStream.range(0, 40).map(index -> 1000 + 2 * index), LongStream.of(9000))
-            .mapToObj(CommitAttemptIT::createRepeat)
+            .mapToObj(CommitAttemptIT::createGenerated)
             .toList();
     assertThat(transactions).extracting(this::runCommit).containsOnly("OK");
     origin.commit(createPriceWrite(1, 12));
     expireRequestIds();
 
-    assertThat(transactions).extracting(this::runCommit).containsOnly("INDETERMINATE");
+    assertThat(transactions)
+        .extracting(transaction -> runCommit(transaction.toOutcomeQuery()))
+        .containsOnly("INDETERMINATE");
+    assertThat(runCommit(createGenerated(2000).toOutcomeQuery())).isEqualTo("CANCELLED");
     assertThat(readPrice(1)).isEqualTo(12);
-    assertThat(runCommit(createRepeat(2000))).isEqualTo("OK");
     assertThat(
             queryLong(
                 connection,
@@ -195,11 +220,10 @@ class CommitAttemptIT extends PostgresFixture {
     return createWrite("product:" + id, "{\"price\":" + price + "}");
   }
 
-  private static TransactionRequest createRepeat(long generatedSecond) {
+  private static TransactionRequest createGenerated(long generatedSecond) {
     return new TransactionRequest(
         RequestId.createTimestamped(1, (byte) 0, 1000 * generatedSecond),
-        List.of(createPriceWrite(1, 11)),
-        /* callerChosenId= */ true);
+        List.of(createPriceWrite(1, 11)));
   }
 
   private TransactionRequest createAttempt(long writerId, long epoch, Write write) {

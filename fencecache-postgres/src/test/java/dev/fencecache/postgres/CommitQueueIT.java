@@ -50,13 +50,12 @@ class CommitQueueIT extends PostgresFixture {
   @Test
   void reportsUnknownOutcomeForRepeatThatWaitedBehindItsFirstAttempt() throws Exception {
     Connection lockHolder = blockWrites("product");
-    var transaction = createTransaction(createWrite("product:1", "{\"price\":1}"));
-    var chosen =
+    var transaction =
         new TransactionRequest(
-            transaction.requestId(), transaction.writes(), /* callerChosenId= */ true);
-    var _ = origin.startCommit(chosen);
+            origin.drawPermit(), List.of(createWrite("product:1", "{\"price\":1}")));
+    var _ = origin.startCommit(transaction);
     waitForBlockedSession();
-    var repeat = origin.startCommit(chosen);
+    var repeat = origin.startCommit(transaction);
     var other = origin.startCommit(createTransaction(createWrite("product:1", "{}")));
     // The state is read on the event loop, so both commits are queued before the sleep.
     var _ = origin.getState();
@@ -67,7 +66,7 @@ class CommitQueueIT extends PostgresFixture {
 
     assertThat(TestOrigin.getOutcome(other)).isEqualTo("OVERLOADED");
     assertThat(TestOrigin.getOutcome(repeat)).isEqualTo("INDETERMINATE");
-    assertThat(TestOrigin.getOutcome(origin.startCommit(chosen))).isEqualTo("OK");
+    assertThat(TestOrigin.getOutcome(origin.startCommit(transaction))).isEqualTo("OK");
   }
 
   @Test

@@ -215,7 +215,7 @@ class ConcurrentMigrationIT extends ViewFixture {
     runRound();
 
     String firstPosition =
-        "SELECT min(position) FROM fencecache.batch, fencecache.key_version WHERE ";
+        "SELECT min(position) FROM fencecache.batch, fencecache.outbox WHERE key LIKE 'file:%' AND ";
     assertThat(
             queryLong(
                 connection, firstPosition + "pg_visible_in_snapshot(transaction_id, snapshot)"))
@@ -229,9 +229,17 @@ class ConcurrentMigrationIT extends ViewFixture {
   void keepsVersionOfRowAttachedDuringCleanup() throws SQLException {
     runSql("UPDATE offer SET status = 'published'; ALTER TABLE offer DETACH PARTITION offer_high");
     runRound();
-    runSql(
-        "UPDATE fencecache.history SET checkpoint_position = (SELECT max(position) FROM fencecache.batch)");
-    Connection lock = beginTransaction("LOCK TABLE fencecache.key_version IN EXCLUSIVE MODE");
+    changeOwnSchema(
+        """
+        UPDATE fencecache.history SET checkpoint_position = (SELECT max(position) FROM fencecache.batch);
+        SELECT fencecache.truncate_log(1000);
+        UPDATE fencecache.forgotten_request SET permit_floor = nextval('fencecache.write_number');
+        CREATE FUNCTION wait_for_lock() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0
+          AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN OLD; END';
+        CREATE TRIGGER wait_for_lock BEFORE DELETE ON fencecache.write_summary
+          FOR EACH ROW EXECUTE FUNCTION wait_for_lock()
+        """);
+    Connection lock = beginTransaction("SELECT pg_advisory_xact_lock(1)");
     var cleanup =
         CompletableFuture.runAsync(
             () ->

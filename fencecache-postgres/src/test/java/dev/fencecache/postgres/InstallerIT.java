@@ -400,12 +400,7 @@ class InstallerIT extends PostgresFixture {
     runSql("SELECT fencecache.append_batch(0, 0)");
     runSql("UPDATE product SET price = 77");
     long lostVersion =
-        queryLong(
-            connection,
-            """
-            SELECT fencecache.compute_version(t, write_number)
-              FROM fencecache.cached_table t JOIN fencecache.key_version ON key = key_prefix || '1'
-            """);
+        queryLong(connection, "SELECT version FROM fencecache.find_write_version('product:1')");
 
     runSql("DROP TABLE product; DROP SCHEMA fencecache CASCADE");
     server.runProgram("psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", "--file=dump.sql");

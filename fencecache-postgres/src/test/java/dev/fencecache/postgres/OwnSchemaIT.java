@@ -38,9 +38,9 @@ class OwnSchemaIT extends ViewFixture {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "TRUNCATE fencecache.key_version",
-        "UPDATE fencecache.key_version SET write_number = 1",
-        "TRUNCATE fencecache.view_version",
+        "TRUNCATE fencecache.key_lock",
+        "UPDATE fencecache.outbox SET write_number = 1",
+        "TRUNCATE fencecache.write_summary",
         "SET session_replication_role = replica; DELETE FROM fencecache.outbox",
         "TRUNCATE fencecache.bulk_write",
         "SELECT setval('fencecache.write_number', 2)",
@@ -59,7 +59,7 @@ class OwnSchemaIT extends ViewFixture {
         REPLACE_RECORDER,
         "DROP FUNCTION fencecache.evaluate_keys",
         "ALTER TABLE fencecache.outbox DISABLE TRIGGER ALL",
-        "ALTER TABLE fencecache.key_version SET UNLOGGED",
+        "ALTER TABLE fencecache.write_summary SET UNLOGGED",
         "ALTER SEQUENCE fencecache.write_number CACHE 10"
       })
   void refusesReadsUntilDefinitionIsRepaired(String statement) throws SQLException {
@@ -102,7 +102,7 @@ class OwnSchemaIT extends ViewFixture {
   void keepsHistoryAcrossMaintenanceAndInstall() throws Exception {
     closeResource(origin);
     runSql("GRANT SELECT ON ALL TABLES IN SCHEMA fencecache TO PUBLIC");
-    runSql("VACUUM (FULL, FREEZE) pg_proc, pg_trigger, pg_sequence, fencecache.key_version");
+    runSql("VACUUM (FULL, FREEZE) pg_proc, pg_trigger, pg_sequence, fencecache.write_summary");
     installViews("\"title\": {\"table\": \"product\", \"columns\": [\"title\"]}");
 
     origin = startPrimaryOrigin();

@@ -90,7 +90,7 @@ class RecoveryIT extends PostgresFixture {
   void servesDumpRestoredWithForeignTransactionIds() throws Exception {
     origin.commit(TestOrigin.createWrite("product:1", "{\"price\": 11}"));
     closeResource(origin);
-    changeOwnSchema("UPDATE fencecache.key_version SET transaction_id = '999999999'");
+    changeOwnSchema("UPDATE fencecache.outbox SET transaction_id = '999999999'");
     server.runProgram("pg_dump", "--file=dump.sql");
     runSql("DROP TABLE product; DROP SCHEMA fencecache CASCADE");
     server.runProgram("psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", "--file=dump.sql");
@@ -100,7 +100,7 @@ class RecoveryIT extends PostgresFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"TABLE DATA fencecache key_version", "SEQUENCE SET", "TRIGGER"})
+  @ValueSource(strings = {"TABLE DATA fencecache key_lock", "SEQUENCE SET", "TRIGGER"})
   void servesNothingUntilDumpIsRestoredAndThenRaisesVersions(String firstDelayedEntry)
       throws Exception {
     for (int restartCount = 0; restartCount < 2; restartCount++) {

@@ -11,6 +11,7 @@ import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.PrefixKeys;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
@@ -199,6 +200,20 @@ final class TestOrigin implements AutoCloseable {
             (_, failure) ->
                 failure == null ? "OK" : String.valueOf(failure.getMessage()).split(":", 2)[0])
         .join();
+  }
+
+  Permit drawPermit() {
+    return drawPermits(1).getFirst();
+  }
+
+  List<Permit> drawPermits(int count) {
+    return this.<List<Permit>>startCall((target, callback) -> target.drawPermits(count, callback))
+        .join();
+  }
+
+  /** Commits under {@code permit}, and returns "OK" or the error code. */
+  String runCommit(Permit permit, Write... writes) {
+    return getOutcome(startCommit(new TransactionRequest(permit, List.of(writes))));
   }
 
   Receipt commit(Write... writes) {

@@ -56,7 +56,7 @@ class UpgradeIT extends PostgresFixture {
     assertThat(origin.listInvalidations(upgraded))
         .containsExactlyElementsOf(
             formatVersion >= 3
-                ? List.of("price:3", "product:3", "price:1", "product:1")
+                ? List.of("product:3", "price:3", "product:1", "price:1")
                 : List.of("product:3", "product:1"));
     assertThat(origin.read("product:1").version()).isGreaterThan(version);
   }
@@ -109,15 +109,38 @@ class UpgradeIT extends PostgresFixture {
     assertThat(queryLong(connection, "SELECT sum(price) FROM product")).isEqualTo(30);
   }
 
-  @Test
-  void upgradesViewVersionsAndForkedHistory() throws IOException, SQLException {
-    installOldFormat(3);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void raisesVersionOfRowWhoseWritesHadNoRound(int formatVersion) throws IOException, SQLException {
+    installOldFormat(formatVersion);
+    runSql("SELECT fencecache.append_batch('primary-1', 0, 0)");
+    for (int index = 0; index < 200; index++) {
+      runSql("UPDATE product SET price = price + 1");
+    }
+    long oldVersion =
+        queryLong(
+            connection,
+            "SELECT max(write_number + version_offset) FROM fencecache.key_version JOIN fencecache.cached_table ON key ^@ key_prefix");
+
+    installTables();
+
+    TestOrigin origin = startPrimaryOrigin();
+    assertThat(origin.read("product:1").version()).isGreaterThan(oldVersion);
+    assertThat(origin.runCommit(origin.drawPermit(), TestOrigin.createWrite("product:1", null)))
+        .isEqualTo("OK");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void upgradesViewVersionsAndForkedHistory(int formatVersion) throws IOException, SQLException {
+    installOldFormat(formatVersion);
     String round = "SELECT fencecache.append_batch('primary-1', 0, 0)";
     String update = "UPDATE product SET price = price + 1 WHERE id = 1";
     String cleanup =
         """
+        BEGIN; SET LOCAL fencecache.is_own_write = 'on';
         UPDATE fencecache.history SET checkpoint_position = (SELECT max(position) FROM fencecache.batch);
-        SELECT fencecache.truncate_log(100)
+        SELECT fencecache.truncate_log(100); COMMIT
         """;
     for (String statement :
         List.of(

@@ -130,7 +130,12 @@ class ViewIT extends ViewFixture {
     long version = rewriteAndDeleteSeller();
 
     waitForRowCount("outbox", 0);
-    waitForRowCount("view_version", 0);
+    TestOrigin.waitUntil(
+        () ->
+            queryLong(
+                    connection,
+                    "SELECT count(*) FROM fencecache.write_summary WHERE key = 'seller:2'")
+                == 0);
     runSql("INSERT INTO seller VALUES (2)");
 
     assertThat(origin.read("seller:2").version()).isGreaterThan(version);
@@ -156,7 +161,7 @@ class ViewIT extends ViewFixture {
   void endsCollectionOfReturnedKeyBeforeServingIt() throws Exception {
     long version = rewriteAndDeleteSeller();
     beginTransaction("SELECT pg_current_xact_id()");
-    String markCountSql = "SELECT count(absent_since) FROM fencecache.view_version";
+    String markCountSql = "SELECT count(absent_since) FROM fencecache.write_summary";
     waitForRowCount("outbox", 0);
     TestOrigin.waitUntil(() -> queryLong(connection, markCountSql) == 1);
     closeResource(origin);

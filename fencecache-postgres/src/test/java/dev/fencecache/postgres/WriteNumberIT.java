@@ -2,15 +2,15 @@ package dev.fencecache.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.postgres.jdbc.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The write numbers of plain SQL writes. No origin runs, so only the test starts rounds. */
+/** The write numbers and versions of plain SQL writes. No origin runs, so only the test starts rounds. */
 class WriteNumberIT extends ViewFixture {
   private static final String UPDATE = "UPDATE item SET stock = stock + 1 WHERE id = 1";
   private static final String ROUND = "(fencecache.append_batch(0, 0)).next_write_number";
@@ -52,53 +52,86 @@ class WriteNumberIT extends ViewFixture {
         "DELETE FROM item; INSERT INTO item VALUES (1)",
         "SELECT set_config('fencecache.offset_sum', '0', true);" + UPDATE // As in an API commit.
       })
-  void raisesNumberWithoutRound(String statement) throws SQLException {
-    long writeNumber = updateRepeatedly();
+  void raisesVersionWithoutRound(String statement) throws SQLException {
+    long version = updateRepeatedly();
 
     runSql(statement);
 
-    assertThat(readWriteNumber()).isGreaterThan(writeNumber);
+    assertThat(readVersion()).isGreaterThan(version);
   }
 
   @Test
   void numbersBatchAboveItsWrites() throws SQLException {
-    long writeNumber = updateRepeatedly();
+    updateRepeatedly();
 
-    assertThat(queryLong(connection, ROUND)).isGreaterThan(writeNumber);
+    assertThat(queryLong(connection, ROUND))
+        .isGreaterThan(queryLong(connection, "SELECT max(write_number) FROM fencecache.outbox"));
   }
 
   @Test
-  void raisesNumberWhenTombstoneIsCollectedDuringInsert() throws SQLException {
-    long writeNumber = updateRepeatedly();
-    runSql(
+  void keepsVersionWhileWritesAreFoldedAndTruncated() throws SQLException {
+    for (int index = 0; index < 3; index++) {
+      updateRepeatedly();
+      queryLong(connection, ROUND);
+    }
+    long version = updateRepeatedly();
+
+    changeOwnSchema("SELECT fencecache.fold_writes('{item:1,item:1,row:1}')");
+
+    assertThat(queryLong(connection, "SELECT sum(write_count) FROM fencecache.write_summary"))
+        .isEqualTo(20);
+    assertThat(readVersion()).isEqualTo(version);
+    truncateLog();
+    assertThat(readVersion()).isEqualTo(version);
+  }
+
+  @Test
+  void keepsSummaryOfAbsentRowWhileItsInsertIsUncommitted() throws SQLException {
+    long version = updateRepeatedly();
+    runSql("DELETE FROM item");
+    Connection insert = beginTransaction("INSERT INTO item VALUES (1)");
+    truncateLog();
+    changeOwnSchema(
         """
-        DELETE FROM item;
-        CREATE FUNCTION wait_for_lock() RETURNS trigger LANGUAGE plpgsql
-          AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NEW; END';
-        CREATE TRIGGER wait_for_lock BEFORE INSERT ON fencecache.key_version
-          FOR EACH ROW EXECUTE FUNCTION wait_for_lock()
+        UPDATE fencecache.forgotten_request
+           SET permit_floor = (SELECT max(nextval('fencecache.write_number')) FROM generate_series(1, 100));
+        SELECT fencecache.collect_versions('item:', 1000)
         """);
-    Connection lock = beginTransaction("SELECT pg_advisory_xact_lock(1)");
-    var insert = CompletableFuture.runAsync(() -> server.runSql("INSERT INTO item VALUES (1)"));
-    waitForBlockedSession();
 
+    insert.commit();
+
+    assertThat(readVersion()).isGreaterThan(version);
+  }
+
+  @Test
+  void insertsAtRepeatableReadKeyThatAnotherTransactionHasDeleted() throws SQLException {
+    long version = updateRepeatedly();
+    Connection writer = beginTransaction("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    runSql("DELETE FROM item");
+
+    Sql.runStatements(writer, "INSERT INTO item VALUES (1)");
+    writer.commit();
+
+    assertThat(readVersion()).isGreaterThan(version);
+  }
+
+  private void truncateLog() throws SQLException {
     queryLong(connection, ROUND);
-    changeOwnSchema("DELETE FROM fencecache.key_version WHERE is_deleted");
-    lock.commit();
-    insert.join();
-
-    assertThat(readWriteNumber()).isGreaterThan(writeNumber);
+    changeOwnSchema(
+        """
+        UPDATE fencecache.history SET checkpoint_position = (SELECT max(position) FROM fencecache.batch);
+        SELECT fencecache.truncate_log(1000)
+        """);
   }
 
   private long updateRepeatedly() throws SQLException {
     for (int index = 0; index < 10; index++) {
       runSql(UPDATE);
     }
-    return readWriteNumber();
+    return readVersion();
   }
 
-  private long readWriteNumber() throws SQLException {
-    return queryLong(
-        connection, "SELECT write_number FROM fencecache.key_version WHERE key = 'item:1'");
+  private long readVersion() {
+    return queryLong(connection, "SELECT version FROM fencecache.find_write_version('item:1')");
   }
 }

@@ -33,6 +33,7 @@ final class SchemaFiles {
           "sharing.sql",
           "write.sql",
           "request.sql",
+          "permit.sql",
           "commit.sql",
           "cleanup.sql",
           "guard.sql",
@@ -50,7 +51,14 @@ final class SchemaFiles {
           "has_ddl_trigger",
           "plan_truncate_triggers",
           "restore_candidates",
-          "store_roles");
+          "store_roles",
+          "choose_write_number",
+          "collect_view_versions",
+          "draw_write_number",
+          "find_write_number",
+          "get_odd_number",
+          "get_own_write_number",
+          "record_write");
 
   private static final Pattern CREATE_STATEMENT =
       Pattern.compile("CREATE [A-Z ]+ fencecache\\.(\\w+)");

@@ -190,10 +190,8 @@ final class Scripts {
 
   static String deleteVersions(Definition definition) {
     return callWithPrefix("raise_version_floor", definition)
-        + "DELETE FROM fencecache.%s WHERE starts_with(key, %s);\n"
-            .formatted(
-                definition instanceof CachedView ? "view_version" : "key_version",
-                quoteLiteral(definition.keyPrefix()));
+        + "DELETE FROM fencecache.write_summary WHERE starts_with(key, %s);\n"
+            .formatted(quoteLiteral(definition.keyPrefix()));
   }
 
   /** Calls one of our SQL functions with the definition's key prefix. */

@@ -44,7 +44,9 @@ public record TableCatalog(
             connection,
             Sql.wrapInTransaction(
                 "SELECT *, current_setting('default_transaction_isolation') AS default_isolation,"
-                    + " to_regclass('fencecache.schema_state') IS NOT NULL AS has_format_4_table"
+                    + " CASE WHEN to_regclass('fencecache.write_summary') IS NOT NULL THEN 5"
+                    + " WHEN to_regclass('fencecache.schema_state') IS NOT NULL THEN 4"
+                    + " ELSE 0 END AS newest_table_format"
                     + " FROM fencecache.installation, fencecache.cached_table ORDER BY key_prefix"));
     if (rows.isEmpty()) {
       return EMPTY;
@@ -55,7 +57,7 @@ public record TableCatalog(
           "schema fencecache has format_version=%d, but this release supports at most %d"
               .formatted(formatVersion, FORMAT_VERSION));
     }
-    if (formatVersion < 4 && rows.getFirst().isTrue("has_format_4_table")) {
+    if (formatVersion < rows.getFirst().getLong("newest_table_format")) {
       throw new SQLException(
           ("a dump with format_version=%d was restored over a newer schema fencecache; run"
                   + " \"DROP SCHEMA fencecache CASCADE\", restore the dump again, and run"

@@ -20,30 +20,36 @@ final class TriggerFunction {
   /** Allows for a million rows that are each part of three keys. */
   private static final int MAX_TRANSACTION_WRITE_COUNT = 3_000_000;
 
-  /** Inlines {@code record_write} for the common case. */
+  private static final String INSERT_WRITE =
+      "INSERT INTO fencecache.outbox (transaction_id, write_number, write_id, key, is_view) VALUES"
+          + " (pg_catalog.pg_current_xact_id(), fencecache.get_next_write_number(),"
+          + " fencecache.get_next_write_id(), %s, %s)";
+
+  private static final String HAS_BULK_WRITE =
+      "pg_catalog.texteq(pg_catalog.current_setting('fencecache.has_bulk_write', true), 'on')";
+
+  /** The errors of an expression whose plan no longer fits the table. */
+  private static final String PLAN_ERRORS =
+      "syntax_error_or_access_rule_violation OR invalid_schema_name OR internal_error";
+
+  /** A key that the row had before has the row's lock. A new one needs its own. */
   private static final String RECORD_ROW =
       """
-        IF keys[1] IS NOT NULL THEN
-          PERFORM fencecache.record_write(keys[1], true);
+        IF %1$s THEN
+          %2$s;
         END IF;
-        IF pg_catalog.octet_length(keys[2]) OPERATOR(pg_catalog.<=) %s THEN
-          WITH recorded AS (
-            INSERT INTO fencecache.key_version AS v
-            VALUES (fencecache.choose_write_number(0, NULL),
-                    pg_catalog.pg_current_xact_id(), false, keys[2])
-            ON CONFLICT (key) DO UPDATE
-               SET write_number = fencecache.choose_write_number(v.write_number, v.transaction_id),
-                   transaction_id = excluded.transaction_id, is_deleted = false
-            RETURNING transaction_id, write_number, key, fencecache.get_odd_number() AS odd_number)
-          INSERT INTO fencecache.outbox
-          SELECT transaction_id, write_number, key, false, pg_catalog.int8gt(write_number, odd_number)
-            FROM recorded WHERE pg_catalog.int8ge(pg_catalog.int8inc(write_number), odd_number);
-          IF NOT FOUND THEN
-            PERFORM fencecache.record_write(keys[2], false);
+        IF %3$s THEN
+          IF keys[1] IS NOT NULL OR pg_catalog.texteq(TG_OP, 'INSERT') THEN
+            PERFORM fencecache.lock_key(keys[2]);
           END IF;
+          %4$s;
         END IF;
       """
-          .formatted(Limits.MAX_KEY_BYTES);
+          .formatted(
+              createLengthTest("keys[1]"),
+              INSERT_WRITE.formatted("keys[1]", false),
+              createLengthTest("keys[2]"),
+              INSERT_WRITE.formatted("keys[2]", false));
 
   private record Use(Definition definition, Source source) {}
 
@@ -76,46 +82,48 @@ final class TriggerFunction {
   /**
    * PL/pgSQL keeps a field's type in its cached plan, which the {@code regclass} constant lets
    * {@code ALTER TABLE} invalidate. If the table was renamed first, the session takes the exception
-   * handler, with an {@code internal_error} if the type was dropped. One row in about 100,000
-   * checks the size of its transaction, and one in about 1,000 that of the outbox.
+   * handler, with an {@code internal_error} if the type was dropped. One row in about 1,000
+   * checks a size limit.
    *
    * @param columnNumbers the {@code attnum} of each of {@link #listColumnNames}
    */
   String createBody(List<String> columnNumbers) {
     boolean hasTable = uses.getFirst().definition instanceof CachedTable;
     boolean hasView = uses.getLast().definition instanceof CachedView;
+    String matchedId =
+        "fencecache.match_columns(%s, '{%s}', %s)"
+            .formatted(
+                Sql.quoteLiteral(table.toSql()),
+                String.join(",", columnNumbers),
+                Scripts.quoteArray(listColumnNames()));
     return """
 
       DECLARE
         keys pg_catalog.text[];
-        view_key pg_catalog.text;
+        written_key pg_catalog.text;
         matched_id pg_catalog.oid;
       BEGIN
-        IF %10$s
-           AND pg_catalog.texteq(pg_catalog.current_setting('fencecache.has_bulk_write', true), 'on') THEN
+        IF pg_catalog.int4eq(pg_catalog.int4mod(pg_catalog.int4(
+             pg_catalog.date_part('microseconds', pg_catalog.clock_timestamp())), 1009), 0) THEN
+          PERFORM fencecache.enforce_size_limits(%1$s, %6$s, 100);
+        END IF;
+      %9$s\
+        IF %10$s AND %11$s THEN
           IF fencecache.has_bulk_write(%1$s) THEN
             RETURN NULL;
           END IF;
         END IF;
         BEGIN
-          matched_id := fencecache.match_columns(%7$s, '{%8$s}', %9$s);
+          matched_id := %8$s;
           keys := CASE WHEN %7$s::pg_catalog.regclass IS NOT NULL THEN ARRAY[
             %2$s] END;
-        EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR internal_error THEN
+        EXCEPTION WHEN %12$s THEN
           keys := fencecache.evaluate_keys(OLD, NEW, %1$s, %3$s);
         END;
-        IF (pg_catalog.oideq(matched_id, TG_RELID)
-            OR pg_catalog.oideq(matched_id, pg_catalog.pg_partition_root(TG_RELID))) IS NOT TRUE THEN
+        IF (%13$s) IS NOT TRUE THEN
           PERFORM fencecache.record_renumbered_write(%1$s);
         END IF;
       %4$s%5$s\
-        IF pg_catalog.int4eq(pg_catalog.int4mod(pg_catalog.int4(
-             pg_catalog.date_part('microseconds', pg_catalog.clock_timestamp())), 100003), 0) THEN
-          PERFORM fencecache.detect_bulk_write(%1$s, %6$s);
-        ELSIF pg_catalog.int4eq(pg_catalog.int4mod(pg_catalog.int4(
-             pg_catalog.date_part('microseconds', pg_catalog.clock_timestamp())), 1009), 0) THEN
-          PERFORM fencecache.trim_outbox();
-        END IF;
         RETURN NULL;
       END
       """
@@ -129,12 +137,63 @@ final class TriggerFunction {
             hasView ? createViewLoop(hasTable ? "keys[3:]" : "keys") : "",
             MAX_TRANSACTION_WRITE_COUNT,
             Sql.quoteLiteral(table.toSql()),
-            String.join(",", columnNumbers),
-            Scripts.quoteArray(listColumnNames()),
-            // A confirmation can depend on an exclusion, which is a reserved row.
-            table.equals(CachedTable.RESERVED.table())
-                ? "true"
-                : "fencecache.require_confirmation()");
+            matchedId,
+            hasView ? "" : createUpdatePath(matchedId),
+            createConfirmationTest(),
+            HAS_BULK_WRITE,
+            PLAN_ERRORS,
+            createTableTest("matched_id"));
+  }
+
+  /**
+   * Records the most common write, an update that keeps the key. PL/pgSQL prepares each expression
+   * once per transaction, so this has one for all the tests of the general path.
+   */
+  private String createUpdatePath(String matchedId) {
+    Use use = uses.getFirst();
+    String condition =
+        String.join(
+            "\n      AND ",
+            createConfirmationTest(),
+            "(" + createTableTest(matchedId) + ")",
+            Sql.quoteLiteral(table.toSql()) + "::pg_catalog.regclass IS NOT NULL",
+            "NOT " + createChangeTest(use.source.key().names(), "OLD", "NEW"),
+            HAS_BULK_WRITE + " IS NOT TRUE",
+            createValueTest(use, "OLD", "NEW"));
+    return """
+        BEGIN
+          written_key := %s;
+        EXCEPTION WHEN %s THEN
+          NULL;
+        END;
+        IF %s THEN
+          %s;
+          RETURN NULL;
+        END IF;
+      """
+        .formatted(
+            createKey(use, "NEW", condition),
+            PLAN_ERRORS,
+            createLengthTest("written_key"),
+            INSERT_WRITE.formatted("written_key", false));
+  }
+
+  /** The cluster's own rows need no confirmation. */
+  private String createConfirmationTest() {
+    return table.equals(CachedTable.RESERVED.table())
+        ? "true"
+        : "fencecache.require_confirmation()";
+  }
+
+  private static String createTableTest(String tableId) {
+    return "pg_catalog.oideq(%1$s, TG_RELID) OR pg_catalog.oideq(%1$s, pg_catalog.pg_partition_root(TG_RELID))"
+        .formatted(tableId);
+  }
+
+  /** No client can name a longer key. */
+  private static String createLengthTest(String key) {
+    return "pg_catalog.int4le(pg_catalog.octet_length(%s), %s)"
+        .formatted(key, Limits.MAX_KEY_BYTES);
   }
 
   /** Tells an API commit that it wrote a table without keys of its own. */
@@ -150,15 +209,14 @@ final class TriggerFunction {
 
   private static String createViewLoop(String keys) {
     return """
-        FOREACH view_key IN ARRAY %s LOOP
-          IF pg_catalog.octet_length(view_key) OPERATOR(pg_catalog.<=) %s THEN
-            INSERT INTO fencecache.outbox
-            VALUES (pg_catalog.pg_current_xact_id(), fencecache.get_odd_number(), view_key, true)
-            ON CONFLICT DO NOTHING;
+        FOREACH written_key IN ARRAY %s LOOP
+          IF %s THEN
+            %s ON CONFLICT DO NOTHING;
           END IF;
         END LOOP;
       """
-        .formatted(keys, Limits.MAX_KEY_BYTES);
+        .formatted(
+            keys, createLengthTest("written_key"), INSERT_WRITE.formatted("written_key", true));
   }
 
   /** The FROM clause fails for a missing column, before {@code ($1).name} could call a function. */
@@ -170,6 +228,13 @@ final class TriggerFunction {
 
   /** Returns the key that the row has left and the key whose value it changes, each or NULL. */
   private static String createKeyPair(Use use, String oldRow, String newRow) {
+    return createKey(use, oldRow, createChangeTest(use.source.key().names(), oldRow, newRow))
+        + ",\n      "
+        + createKey(use, newRow, createValueTest(use, oldRow, newRow));
+  }
+
+  /** Tests whether the write counts as one to the new row's key. */
+  private static String createValueTest(Use use, String oldRow, String newRow) {
     Source source = use.source;
     String changeTest;
     if (!source.allColumns()) {
@@ -182,9 +247,7 @@ final class TriggerFunction {
     if (use.definition instanceof CachedView) {
       changeTest = "(%s OR %s)".formatted(changeTest, createRedundantCommitTest(oldRow, newRow));
     }
-    return createKey(use, oldRow, createChangeTest(source.key().names(), oldRow, newRow))
-        + ",\n      "
-        + createKey(use, newRow, changeTest);
+    return changeTest;
   }
 
   /**

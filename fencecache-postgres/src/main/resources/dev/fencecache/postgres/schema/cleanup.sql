@@ -1,10 +1,13 @@
--- Deletes a chunk of the log before the checkpoint. Returns whether more remains.
+-- Deletes a chunk of the log before the checkpoint, and adds it to the summaries. Returns whether more
+-- remains.
 CREATE OR REPLACE FUNCTION fencecache.truncate_log(chunk_size integer)
 RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
   checkpoint fencecache.batch;
   outbox_row_count integer;
+  lock_row_count integer;
 BEGIN
+  PERFORM pg_advisory_xact_lock('fencecache.write_summary'::regclass::integer, 0);
   SELECT * INTO checkpoint FROM fencecache.batch
    WHERE position = (SELECT checkpoint_position FROM fencecache.history);
   DELETE FROM fencecache.batch WHERE position < checkpoint.position;
@@ -15,15 +18,49 @@ BEGIN
          AND pg_visible_in_snapshot(transaction_id, checkpoint.snapshot) LIMIT chunk_size))
     RETURNING *),
   summed AS (
-    INSERT INTO fencecache.view_version AS v (write_number, write_count, key)
-    SELECT max(write_number), count(*), key FROM deleted
-     WHERE is_view AND key ^@ ANY (ARRAY(SELECT key_prefix FROM fencecache.cached_table))
+    INSERT INTO fencecache.write_summary AS s (write_number, write_count, edit_number, key)
+    SELECT max(write_number), count(*),
+           max(CASE WHEN is_view THEN 0 ELSE coalesce(permit_number, write_number) END), key
+      FROM deleted
+     WHERE key ^@ ANY (ARRAY(SELECT key_prefix FROM fencecache.cached_table))
+       AND write_number >= coalesce((SELECT folded_number FROM fencecache.write_summary WHERE key = deleted.key), 0)
      GROUP BY key ORDER BY key
     ON CONFLICT (key) DO UPDATE
-       SET write_number = greatest(v.write_number, excluded.write_number),
-           write_count = v.write_count + excluded.write_count, absent_since = NULL)
+       SET write_number = greatest(s.write_number, excluded.write_number),
+           write_count = s.write_count + excluded.write_count,
+           edit_number = greatest(s.edit_number, excluded.edit_number), absent_since = NULL)
   SELECT count(*) INTO outbox_row_count FROM deleted;
-  RETURN outbox_row_count = chunk_size;
+  -- SKIP LOCKED prevents a deadlock with a writer of several of these keys.
+  DELETE FROM fencecache.key_lock WHERE key = ANY (ARRAY(
+    SELECT key FROM fencecache.key_lock WHERE fencecache.is_sequenced(transaction_id, checkpoint.snapshot)
+     LIMIT chunk_size FOR UPDATE SKIP LOCKED));
+  GET DIAGNOSTICS lock_row_count = ROW_COUNT;
+  RETURN greatest(outbox_row_count, lock_row_count) = chunk_size;
+END $$;
+
+-- Adds the earlier outbox rows of frequently written table keys to their summaries, so that reads skip
+-- them. A key's write numbers never fall, so no row can follow that has a lower one than a visible row.
+CREATE OR REPLACE FUNCTION fencecache.fold_writes(keys text[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pg_advisory_xact_lock('fencecache.write_summary'::regclass::integer, 0);
+  INSERT INTO fencecache.write_summary AS s (write_number, write_count, edit_number, folded_number, key)
+  SELECT earlier.*, last.write_number, keys.key
+    FROM (SELECT DISTINCT unnest(keys)) keys (key),
+         (SELECT snapshot FROM fencecache.batch ORDER BY position DESC LIMIT 1) head,
+         LATERAL (SELECT write_number, is_view FROM fencecache.outbox
+                   WHERE key = keys.key AND pg_visible_in_snapshot(transaction_id, head.snapshot)
+                   ORDER BY write_number DESC LIMIT 1) last,
+         LATERAL (SELECT max(write_number), count(*), max(coalesce(permit_number, write_number))
+                    FROM fencecache.outbox
+                   WHERE key = keys.key AND write_number < last.write_number AND write_number >= coalesce(
+                           (SELECT folded_number FROM fencecache.write_summary WHERE key = keys.key), 0)
+                  HAVING count(*) > 0) earlier
+   WHERE NOT last.is_view AND keys.key ^@ ANY (ARRAY(
+           SELECT key_prefix FROM fencecache.source_table WHERE is_writable))
+  ON CONFLICT (key) DO UPDATE
+     SET write_number = greatest(s.write_number, excluded.write_number),
+         write_count = s.write_count + excluded.write_count,
+         edit_number = greatest(s.edit_number, excluded.edit_number), folded_number = excluded.folded_number;
 END $$;
 
 -- Returns those of the keys for which the table, or a view's root table, has no row. A key from before
@@ -44,108 +81,106 @@ EXCEPTION WHEN data_exception THEN
   END IF;
 END $$;
 
--- Visits the next chunk of a view's versions, and returns whether that found much to do. The version
--- of an absent key can go once every write that is not yet visible has a higher number. So one visit
--- advances the sequence past it, the next notes its own transaction id in absent_since, and a visit
--- after the end of all earlier transactions deletes it. An empty list is a value, and keeps its version.
-CREATE OR REPLACE FUNCTION fencecache.collect_view_versions(cached fencecache.cached_table, chunk_size integer)
-RETURNS boolean LANGUAGE plpgsql AS $$
+-- Deletes the summaries of a table's absent rows, and returns their number. An insert takes its write
+-- number under the key's lock, so it precedes this or exceeds the deleted version.
+CREATE OR REPLACE FUNCTION fencecache.collect_table_summaries(
+  cached fencecache.cached_table, absent_keys text[], last_number bigint, OUT changed_row_count integer)
+LANGUAGE plpgsql SET lock_timeout = '5ms' AS $$
+BEGIN
+  WITH locked AS (
+    INSERT INTO fencecache.key_lock SELECT pg_current_xact_id(), unnest(absent_keys)
+    ON CONFLICT DO NOTHING RETURNING key)
+  SELECT ARRAY(TABLE locked) INTO absent_keys;
+  -- The locks last until the commit. Rows that remained would conflict with an insert's older snapshot.
+  DELETE FROM fencecache.key_lock WHERE key = ANY (absent_keys);
+  absent_keys := fencecache.list_absent_keys(cached, absent_keys);
+  DELETE FROM fencecache.write_summary s
+   WHERE key = ANY (absent_keys) AND write_number + write_count <= last_number
+     AND edit_number <= (SELECT permit_floor FROM fencecache.forgotten_request)
+     AND NOT EXISTS (SELECT FROM fencecache.outbox WHERE key = s.key OFFSET 0);
+  GET DIAGNOSTICS changed_row_count = ROW_COUNT;
+  -- A row that has returned without a recorded write is served once a round has raised the offset,
+  -- and must then keep its summary. No offset can rise between this lock and the commit.
+  PERFORM pg_advisory_xact_lock_shared('fencecache.cached_table'::regclass::integer, 0);
+  IF cached.version_offset <> (SELECT version_offset FROM fencecache.cached_table
+                                WHERE key_prefix = cached.key_prefix) THEN
+    RAISE serialization_failure;
+  END IF;
+EXCEPTION WHEN lock_not_available OR serialization_failure THEN
+  changed_row_count := 0;  -- The next sweep visits these keys again.
+END $$;
+
+-- Does the same for a view, whose writers take no lock. One visit notes its own transaction id in
+-- absent_since, and a visit after the end of all earlier transactions deletes the summary. Returns the
+-- number of rows of both kinds.
+CREATE OR REPLACE FUNCTION fencecache.collect_view_summaries(
+  absent_keys text[], last_number bigint, oldest_open_id xid8) RETURNS integer LANGUAGE plpgsql AS $$
 DECLARE
-  -- Read before this transaction has an id, and before the rows are looked up.
-  last_number CONSTANT bigint := pg_sequence_last_value('fencecache.write_number');
-  oldest_open_id CONSTANT xid8 := (SELECT pg_snapshot_xmin(pg_current_snapshot()));
-  swept_keys CONSTANT text[] := ARRAY(
-    SELECT key FROM fencecache.view_version
-     WHERE key >= cached.key_prefix AND key > coalesce(cached.sweep_after_key, '')
-       AND key < cached.key_prefix || repeat(U&'\+10FFFF', 256) ORDER BY key LIMIT chunk_size);
-  absent_keys CONSTANT text[] := fencecache.list_absent_keys(cached, swept_keys);
   deleted_row_count integer;
   marked_row_count integer;
 BEGIN
-  DELETE FROM fencecache.view_version v
+  DELETE FROM fencecache.write_summary s
    WHERE key = ANY (absent_keys) AND absent_since < oldest_open_id
-     AND NOT EXISTS (SELECT FROM fencecache.outbox
-                      WHERE is_view AND key COLLATE "POSIX" = v.key OFFSET 0);
+     AND NOT EXISTS (SELECT FROM fencecache.outbox WHERE key = s.key OFFSET 0);
   GET DIAGNOSTICS deleted_row_count = ROW_COUNT;
-  UPDATE fencecache.view_version SET absent_since = pg_current_xact_id()
+  UPDATE fencecache.write_summary SET absent_since = pg_current_xact_id()
    WHERE key = ANY (absent_keys) AND absent_since IS NULL AND write_number + write_count <= last_number;
   GET DIAGNOSTICS marked_row_count = ROW_COUNT;
-  PERFORM nextval('fencecache.write_number') FROM generate_series(last_number + 1, (
-    SELECT max(write_number + write_count) FROM fencecache.view_version WHERE key = ANY (absent_keys)), 2);
-  UPDATE fencecache.cached_table SET sweep_after_key = swept_keys[chunk_size]
-   WHERE key_prefix = cached.key_prefix AND sweep_after_key IS DISTINCT FROM swept_keys[chunk_size];
-  RETURN deleted_row_count + marked_row_count > chunk_size / 20;
+  RETURN deleted_row_count + marked_row_count;
 END $$;
 
--- Ends the collection of keys that have returned. Until then they are not served, because deleting
--- their rows would lower their versions.
+-- Ends the collection of a view's keys that have returned. Until then they are not served, because
+-- deleting their summaries would lower their versions.
 CREATE OR REPLACE FUNCTION fencecache.keep_view_versions(keys text[]) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
   IF NOT pg_is_in_recovery() THEN
-    UPDATE fencecache.view_version SET absent_since = NULL WHERE key = ANY (ARRAY(
-      SELECT key FROM fencecache.view_version WHERE key = ANY (keys) FOR UPDATE SKIP LOCKED));
+    UPDATE fencecache.write_summary SET absent_since = NULL WHERE key = ANY (ARRAY(
+      SELECT key FROM fencecache.write_summary WHERE key = ANY (keys) FOR UPDATE SKIP LOCKED));
   END IF;
 END $$;
 
--- Deletes a chunk of the key_version rows whose table row is gone: tombstones, and after a
--- fingerprint change also rows that TRUNCATE or a dropped partition orphaned. Returns whether more
--- remains.
+-- Visits the next chunk of a prefix's summaries, and returns whether that found much to do. The summary
+-- of an absent key can go once no permit precedes its edit, and every write to come has a number above
+-- its version. An empty list is a value, and keeps its version.
 CREATE OR REPLACE FUNCTION fencecache.collect_versions(prefix text, chunk_size integer) RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
+  max_draw_count CONSTANT integer := 100000;
+  -- Read before this transaction has an id, and before the rows are looked up.
+  last_number CONSTANT bigint := pg_sequence_last_value('fencecache.write_number');
+  oldest_open_id CONSTANT xid8 := (SELECT pg_snapshot_xmin(pg_current_snapshot()));
   cached fencecache.cached_table;
-  end_key CONSTANT text := prefix || repeat(U&'\+10FFFF', 256);
-  checkpoint_snapshot pg_snapshot;
   swept_keys text[];
-  tombstone_keys text[];
   absent_keys text[];
-  old_ids xid8[];
-  cleared_row_count integer;
-  deleted_row_count integer;
+  changed_row_count integer := 0;
 BEGIN
   SELECT * INTO cached FROM fencecache.cached_table t
    WHERE key_prefix = prefix AND fencecache.is_tracked(t);
   IF NOT FOUND OR cached.definition::json ->> 'list' = 'true' THEN
     RETURN false;
-  ELSIF cached.definition::json ->> 'kind' = 'view' THEN
-    RETURN fencecache.collect_view_versions(cached, chunk_size);
   END IF;
-  swept_keys := ARRAY(SELECT key FROM fencecache.key_version
-                       WHERE key >= prefix AND key > cached.sweep_after_key AND key < end_key
-                       ORDER BY key LIMIT chunk_size);
-  SELECT snapshot INTO checkpoint_snapshot FROM fencecache.batch
-   WHERE position = (SELECT checkpoint_position FROM fencecache.history);
-  tombstone_keys := ARRAY(SELECT key FROM fencecache.key_version
-                           WHERE is_deleted AND key >= prefix AND key < end_key
-                             AND fencecache.is_sequenced(transaction_id, checkpoint_snapshot)
-                           LIMIT chunk_size);
-  absent_keys := fencecache.list_absent_keys(cached, swept_keys || tombstone_keys);
-  -- A key that is written after the lookup gets another transaction id than these.
-  old_ids := ARRAY(SELECT DISTINCT transaction_id FROM fencecache.key_version
-                    WHERE key = ANY (absent_keys || tombstone_keys)
-                      AND fencecache.is_sequenced(transaction_id, checkpoint_snapshot));
-  -- SKIP LOCKED prevents a deadlock with a writer of several of these keys.
-  DELETE FROM fencecache.key_version WHERE key = ANY (ARRAY(
-    SELECT key FROM fencecache.key_version
-     WHERE key = ANY (absent_keys) AND transaction_id = ANY (old_ids) FOR UPDATE SKIP LOCKED));
-  GET DIAGNOSTICS deleted_row_count = ROW_COUNT;
-  -- An unrecorded insert leaves a tombstone beside its row, which would fill every later chunk.
-  UPDATE fencecache.key_version SET is_deleted = false WHERE key = ANY (ARRAY(
-    SELECT key FROM fencecache.key_version
-     WHERE key = ANY (ARRAY(SELECT unnest(tombstone_keys) EXCEPT SELECT unnest(absent_keys)))
-       AND is_deleted AND transaction_id = ANY (old_ids) FOR UPDATE SKIP LOCKED));
-  GET DIAGNOSTICS cleared_row_count = ROW_COUNT;
-  -- A row that has returned without a recorded write is served once a round has raised the offset,
-  -- and must then keep its write number. No offset can rise between this lock and the commit.
-  PERFORM pg_advisory_xact_lock_shared('fencecache.cached_table'::regclass::integer, 0);
-  IF cached.version_offset <> (SELECT version_offset FROM fencecache.cached_table WHERE key_prefix = prefix) THEN
-    RAISE serialization_failure;
+  SELECT array_agg(key ORDER BY key),
+         coalesce(array_agg(key) FILTER (
+           WHERE edit_number <= (SELECT permit_floor FROM fencecache.forgotten_request)), '{}')
+    INTO swept_keys, absent_keys
+    FROM (SELECT * FROM fencecache.write_summary
+           WHERE key >= prefix AND key > coalesce(cached.sweep_after_key, '')
+             AND key < prefix || repeat(U&'\+10FFFF', 256) ORDER BY key LIMIT chunk_size) swept;
+  absent_keys := fencecache.list_absent_keys(cached, absent_keys);
+  IF absent_keys <> '{}' THEN
+    changed_row_count := CASE cached.definition::json ->> 'kind'
+      WHEN 'view' THEN fencecache.collect_view_summaries(absent_keys, last_number, oldest_open_id)
+      ELSE fencecache.collect_table_summaries(cached, absent_keys, last_number) END;
+    PERFORM nextval('fencecache.write_number')
+       FROM (SELECT max(write_number + write_count) FROM fencecache.write_summary
+              WHERE key = ANY (absent_keys)) kept (highest),
+            generate_series(last_number + 1, least(coalesce(highest, 0), last_number + 2 * max_draw_count), 2);
   END IF;
+  -- After a deletion, this also aborts a commit whose one snapshot still shows the summary.
   UPDATE fencecache.cached_table SET sweep_after_key = swept_keys[chunk_size]
-   WHERE key_prefix = prefix AND sweep_after_key IS NOT NULL;
-  RETURN cardinality(swept_keys) = chunk_size
-      OR (cardinality(tombstone_keys) = chunk_size AND deleted_row_count + cleared_row_count > 0);
-EXCEPTION WHEN lock_not_available OR serialization_failure THEN
+   WHERE key_prefix = prefix AND (changed_row_count > 0 OR sweep_after_key IS DISTINCT FROM swept_keys[chunk_size]);
+  RETURN changed_row_count > chunk_size / 20;
+EXCEPTION WHEN lock_not_available THEN
   RETURN false;  -- A migration of this table must not stop the cleanup of the others.
 END $$;

@@ -193,12 +193,29 @@ CREATE OR REPLACE FUNCTION fencecache.list_repeated_versions(
   request fencecache.request, writes fencecache.api_write[]) RETURNS bigint[] LANGUAGE plpgsql AS $$
 BEGIN
   RETURN ARRAY(
-    SELECT CASE WHEN version < t.version_offset THEN version
-                ELSE fencecache.compute_version(t, write_number) END
-      FROM unnest(request.write_numbers, request.versions,
+    SELECT CASE WHEN write_count IS NULL OR version - write_count < t.version_offset THEN version
+                ELSE fencecache.compute_version(t, write_number) + write_count END
+      FROM unnest(request.write_numbers, request.write_counts, request.versions,
                   ARRAY(SELECT key_prefix FROM unnest(writes) WHERE request_id = request.id))
-           WITH ORDINALITY w (write_number, version, key_prefix)
+           WITH ORDINALITY w (write_number, write_count, version, key_prefix)
       JOIN fencecache.cached_table t USING (key_prefix) ORDER BY ordinality);
+END $$;
+
+-- Returns the highest write number and the number of writes that each applied write leaves its key with.
+-- The keys are locked, and only these writes of this transaction follow the parallel write_ids.
+CREATE OR REPLACE FUNCTION fencecache.summarize_applied_writes(
+  writes fencecache.api_write[], write_ids bigint[], OUT write_numbers bigint[], OUT write_counts bigint[])
+LANGUAGE plpgsql AS $$
+BEGIN
+  SELECT array_agg((SELECT write_number FROM fencecache.outbox
+                     WHERE transaction_id = pg_current_xact_id() AND write_id = write_ids[w.index] LIMIT 1)
+                   ORDER BY w.index),
+         array_agg(s.write_count - (cardinality(keys.indexes) - w.ordinality) ORDER BY w.index)
+    INTO write_numbers, write_counts
+    FROM (SELECT key_prefix || primary_key, array_agg(ordinality ORDER BY ordinality)
+            FROM unnest(writes) WITH ORDINALITY GROUP BY 1) keys (key, indexes),
+         fencecache.summarize_writes(keys.key) s,
+         unnest(keys.indexes) WITH ORDINALITY w (index, ordinality);
 END $$;
 
 -- Applies API transactions with distinct request ids. Only the outcome APPLIED changes a row, so
@@ -208,7 +225,7 @@ END $$;
 -- The detail of REFUSED is the rejection, or NULL for a conflict.
 -- The SET clause restores the DateStyle on which the driver depends.
 CREATE OR REPLACE FUNCTION fencecache.apply_transactions(writes fencecache.api_write[])
-RETURNS TABLE (index integer, outcome text, write_numbers bigint[], versions bigint[],
+RETURNS TABLE (index integer, outcome text, write_ids bigint[], versions bigint[],
                has_same_values boolean, detail text) LANGUAGE plpgsql SET DateStyle = ISO AS $$
 DECLARE
   large_write_count CONSTANT integer := 64;
@@ -217,6 +234,7 @@ DECLARE
   head_position CONSTANT bigint := fencecache.get_head_position();
   start_snapshot CONSTANT pg_snapshot := (SELECT pg_current_snapshot());
   start_micros CONSTANT bigint := fencecache.get_clock_version();
+  has_permits CONSTANT boolean := EXISTS (SELECT FROM unnest(writes) WHERE permit_number <> -1);
   end_micros bigint;
   exclusive_prefixes text[];
   is_ordered boolean := true;
@@ -226,7 +244,10 @@ DECLARE
   skipped_indexes integer[] := '{}';
   inexact_indexes integer[];
   applied_writes fencecache.api_write[];
-  applied_numbers bigint[];
+  stage_ids bigint[];
+  applied_ids bigint[];
+  applied record;
+  superseded_indexes integer[] := '{}';
   refused_writes fencecache.api_write[];
 BEGIN
   -- Until a round has raised the versions, a condition from a lost commit could match a new write.
@@ -253,8 +274,9 @@ BEGIN
   END IF;
   FOR stage_writes IN
     SELECT array_agg(write ORDER BY write_index)
-      FROM (SELECT *, -- If the order matters, each transaction with a condition starts a stage.
-                   CASE WHEN is_ordered THEN count(*) FILTER (WHERE (write).expected_version >= 0)
+      FROM (SELECT *, -- If the order matters, each transaction with a condition or a permit starts a stage.
+                   CASE WHEN is_ordered THEN count(*) FILTER (WHERE (write).expected_version >= 0
+                                                                 OR (write).permit_number <> -1)
                                                OVER (ORDER BY (write).transaction_index)
                         ELSE (write).stage END AS stage
               FROM (SELECT unnest(writes), generate_subscripts(writes, 1)) w (write, write_index)) w
@@ -262,16 +284,16 @@ BEGIN
   LOOP
     refused_indexes := ARRAY(
       SELECT w.transaction_index FROM unnest(stage_writes) w
-       WHERE CASE WHEN w.rejection IS NOT NULL THEN true
+       WHERE CASE WHEN w.rejection IS NOT NULL OR w.is_outcome_query THEN true
                   WHEN w.expected_version >= 0 THEN NOT fencecache.meets_condition(w) END);
     -- After the row locks, so that a retry does not report its own first attempt as a conflict.
     -- That attempt is visible even if its wait for the synchronous standbys was interrupted.
     -- Locking its row writes WAL, so this transaction's commit waits for them instead.
-    FOR index, outcome, write_numbers, versions, detail IN
+    FOR index, outcome, write_ids, versions, detail IN
       SELECT w.transaction_index,
              CASE WHEN r.digest <> w.request_digest THEN 'REUSED_ID'
-                  WHEN r.write_numbers <> '{}' THEN 'REPEATED' ELSE 'REFUSED' END,
-             r.write_numbers,
+                  WHEN r.write_numbers <> '{}' THEN 'REPEATED' ELSE coalesce(r.refusal, 'REFUSED') END,
+             coalesce(r.write_ids, array_fill(0::bigint, ARRAY[cardinality(r.write_numbers)])),
              CASE WHEN r.digest = w.request_digest AND r.write_numbers <> '{}'
                   THEN fencecache.list_repeated_versions(r, stage_writes) ELSE '{}' END,
              r.rejection
@@ -282,7 +304,7 @@ BEGIN
       skipped_indexes := skipped_indexes || index;
       RETURN NEXT;
     END LOOP;
-    FOR index, outcome, write_numbers, versions, detail IN
+    FOR index, outcome, write_ids, versions, detail IN
       SELECT late.*, '{}'::bigint[], '{}'::bigint[], NULL
         FROM fencecache.list_late_transactions(stage_writes) late
        WHERE late.index <> ALL (skipped_indexes)
@@ -290,6 +312,21 @@ BEGIN
       skipped_indexes := skipped_indexes || index;
       RETURN NEXT;
     END LOOP;
+    IF has_permits THEN
+      FOR index, outcome, write_ids, versions, detail IN
+        SELECT refused.*, '{}'::bigint[], '{}'::bigint[], NULL
+          FROM fencecache.list_refused_permits(stage_writes, false) refused
+         WHERE refused.index <> ALL (skipped_indexes)
+      LOOP
+        IF outcome = 'SUPERSEDED_PERMIT' THEN
+          superseded_indexes := superseded_indexes || index;
+          refused_indexes := refused_indexes || index;
+        ELSE
+          skipped_indexes := skipped_indexes || index;
+          RETURN NEXT;
+        END IF;
+      END LOOP;
+    END IF;
     IF skipped_indexes || refused_indexes <> '{}' THEN
       refused_writes := refused_writes || ARRAY(
         SELECT w FROM unnest(stage_writes) w
@@ -298,10 +335,13 @@ BEGIN
                              WHERE transaction_index <> ALL (skipped_indexes || refused_indexes));
     END IF;
     applied_writes := applied_writes || stage_writes;
-    applied_numbers := applied_numbers
-      || CASE WHEN is_ordered AND NOT is_shared AND cardinality(stage_writes) >= large_write_count
-              THEN fencecache.apply_large_transaction(stage_writes)
-              ELSE fencecache.apply_writes(stage_writes, is_ordered) END;
+    stage_ids := CASE WHEN is_ordered AND NOT is_shared AND cardinality(stage_writes) >= large_write_count
+                      THEN fencecache.apply_large_transaction(stage_writes)
+                      ELSE fencecache.apply_writes(stage_writes, is_ordered) END;
+    applied_ids := applied_ids || stage_ids;
+    IF has_permits THEN
+      PERFORM fencecache.record_permits(stage_writes, stage_ids);
+    END IF;
   END LOOP;
 
   -- A migration can have committed since the classification. Now the written tables are locked.
@@ -321,9 +361,18 @@ BEGIN
       RAISE serialization_failure USING MESSAGE =
         'a cascade wrote a row of the group, possibly that of another transaction';
     END IF;
-    applied_numbers := ARRAY(
-      SELECT (SELECT write_number FROM fencecache.key_version WHERE key = key_prefix || primary_key)
-        FROM unnest(applied_writes));
+    applied_ids := ARRAY(SELECT fencecache.find_write_id(key_prefix || primary_key, 0) FROM unnest(applied_writes));
+    UPDATE fencecache.outbox SET permit_number = writes[1].permit_number
+     WHERE has_permits AND transaction_id = pg_current_xact_id()
+       AND key IN (SELECT key_prefix || primary_key FROM unnest(applied_writes));
+  END IF;
+  IF current_setting('transaction_isolation') <> 'read committed' THEN
+    PERFORM fencecache.lock_key(key_prefix || primary_key) FROM unnest(applied_writes);
+  END IF;
+  IF has_permits THEN
+    IF EXISTS (SELECT FROM fencecache.list_refused_permits(applied_writes, true)) THEN
+      RAISE SQLSTATE '40F01' USING MESSAGE = 'a later edit was committed, or a permit expired, during the commit';
+    END IF;
   END IF;
   -- After the last trigger, so that it sees each commit that a write has seen.
   IF fencecache.list_superseded_transactions(applied_writes) <> '{}' THEN
@@ -338,29 +387,35 @@ BEGIN
     END IF;
   END IF;
   inexact_indexes := fencecache.list_inexact_transactions(applied_writes);
+  applied := fencecache.summarize_applied_writes(applied_writes, applied_ids);
 
-  FOR index, outcome, write_numbers, versions, detail IN
+  FOR index, outcome, write_ids, versions, detail IN
     WITH decided AS (
       SELECT w.transaction_index, w.request_id, w.request_digest, w.request_retention, w.rejection,
-             w.writer_id, w.writer_epoch,
-             coalesce(array_agg(applied_numbers[ordinality] ORDER BY ordinality)
-                      FILTER (WHERE ordinality <= cardinality(applied_writes)), '{}') AS write_numbers,
-             coalesce(array_agg(fencecache.compute_version(t, applied_numbers[ordinality])
-                                ORDER BY ordinality)
-                      FILTER (WHERE ordinality <= cardinality(applied_writes)), '{}') AS versions
+             w.writer_id, w.writer_epoch, nullif(w.permit_number, -1) AS permit_number,
+             CASE WHEN w.is_outcome_query THEN 'CANCELLED'
+                  WHEN w.transaction_index = ANY (superseded_indexes) THEN 'SUPERSEDED_PERMIT' END AS refusal,
+             coalesce(array_agg(write_id ORDER BY ordinality) FILTER (WHERE is_applied), '{}') AS write_ids,
+             coalesce(array_agg(write_number ORDER BY ordinality) FILTER (WHERE is_applied), '{}') AS write_numbers,
+             coalesce(array_agg(write_count ORDER BY ordinality) FILTER (WHERE is_applied), '{}') AS write_counts,
+             coalesce(array_agg(fencecache.compute_version(t, write_number) + write_count ORDER BY ordinality)
+                      FILTER (WHERE is_applied), '{}') AS versions
         FROM unnest(applied_writes || refused_writes) WITH ORDINALITY w
-        LEFT JOIN fencecache.cached_table t USING (key_prefix)
-       GROUP BY 1, 2, 3, 4, 5, 6, 7),
+        LEFT JOIN fencecache.cached_table t USING (key_prefix),
+             LATERAL (SELECT ordinality <= cardinality(applied_writes), applied_ids[ordinality],
+                             applied.write_numbers[ordinality], applied.write_counts[ordinality])
+               result (is_applied, write_id, write_number, write_count)
+       GROUP BY 1, 2, 3, 4, 5, 6, 7, 8, 9),
     inserted AS (
       INSERT INTO fencecache.request
       SELECT d.request_id, clock_timestamp() + d.request_retention, d.request_digest,
              d.write_numbers, d.versions, d.rejection, (SELECT fencecache.get_head_position() + 1),
-             d.writer_id, d.writer_epoch FROM decided d
+             d.writer_id, d.writer_epoch, d.write_ids, d.write_counts, d.permit_number, d.refusal FROM decided d
       ON CONFLICT DO NOTHING RETURNING id)
     SELECT d.transaction_index,
            CASE WHEN (SELECT count(*) FROM inserted) < count(*) OVER () THEN NULL
-                WHEN d.write_numbers <> '{}' THEN 'APPLIED' ELSE 'REFUSED' END,
-           d.write_numbers, d.versions, d.rejection
+                WHEN d.write_numbers <> '{}' THEN 'APPLIED' ELSE coalesce(d.refusal, 'REFUSED') END,
+           d.write_ids, d.versions, d.rejection
       FROM decided d
   LOOP
     IF outcome IS NULL THEN
@@ -384,7 +439,7 @@ BEGIN
   -- The offsets cannot rise between this lock and the commit.
   PERFORM pg_advisory_xact_lock_shared('fencecache.cached_table'::regclass::integer, 0);
   -- With one snapshot, only a row lock detects a later update. A checkpoint must be detected because it
-  -- lets the cleanup delete the tombstone on which a write would have conflicted.
+  -- lets the cleanup delete the row of key_lock on which a write would have conflicted.
   IF current_setting('transaction_isolation') <> 'read committed' THEN
     BEGIN
       PERFORM FROM fencecache.cached_table FOR SHARE SKIP LOCKED;

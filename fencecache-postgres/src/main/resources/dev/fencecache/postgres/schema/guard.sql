@@ -90,7 +90,7 @@ END $$;
 CREATE OR REPLACE FUNCTION fencecache.record_schema_changes(head fencecache.batch) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
-  last_number CONSTANT bigint := fencecache.get_odd_number() - 1;
+  last_number CONSTANT bigint := fencecache.get_next_write_number() - 1;
 BEGIN
   PERFORM fencecache.require_complete_restore(), set_config('fencecache.is_own_write', 'on', true);
   PERFORM fencecache.detect_schema_change();
@@ -101,7 +101,7 @@ BEGIN
     PERFORM setval('fencecache.write_number', (highest + 1) & ~1)
        FROM greatest(head.next_write_number, last_number,
                      (SELECT max(write_number) FROM fencecache.outbox)) highest
-      WHERE highest + 1 >= fencecache.get_odd_number();
+      WHERE highest + 1 >= fencecache.get_next_write_number();
     UPDATE fencecache.history SET database_identity = NULL
      WHERE database_identity = fencecache.get_database_identity();
   END IF;
@@ -119,10 +119,10 @@ BEGIN
            c.oid::regclass AS table_id,
            c.relpersistence <> 'p' OR c.relrowsecurity AS is_altered
       FROM (VALUES
-        ('{outbox,batch,view_version,bulk_write,renumbered_write}'::text[],
+        ('{batch,write_summary,bulk_write,renumbered_write}'::text[],
          'guard', 'UPDATE OR DELETE OR TRUNCATE', '', 'record'),
-        ('{key_version}', 'guard', 'DELETE OR TRUNCATE', '', 'record'),
-        ('{key_version}', 'guard_update', 'UPDATE', 'WHEN (pg_trigger_depth() = 0)', 'record'),
+        ('{outbox,key_lock}', 'guard', 'DELETE OR TRUNCATE', '', 'record'),
+        ('{outbox}', 'guard_update', 'UPDATE', '', 'record'),
         ('{cached_table,source_table,schema_state}', 'guard', 'UPDATE OR DELETE OR TRUNCATE', '', 'refuse'),
         ('{installation,history,forgotten_request}', 'guard', 'DELETE OR TRUNCATE', '', 'refuse'),
         ('{request}', 'guard', 'TRUNCATE', '', 'refuse'),

@@ -130,12 +130,13 @@ RETURNS void LANGUAGE sql AS $$
    WHERE key_prefix <> ALL (changed_prefixes);
   -- Of two transactions that were open at head, the one that survived can give a view's key the
   -- highest number and the count that the lost one gave it.
-  INSERT INTO fencecache.outbox
-  SELECT DISTINCT pg_current_xact_id(), head.next_write_number + 1, key, true
+  INSERT INTO fencecache.outbox (transaction_id, write_number, write_id, key, is_view)
+  SELECT pg_current_xact_id(), head.next_write_number + 1, row_number() OVER (), key, true
     FROM fencecache.outbox
    WHERE transaction_id >= pg_snapshot_xmin(head.snapshot)
      AND NOT pg_visible_in_snapshot(transaction_id, head.snapshot)
-     AND is_view AND write_number < head.next_write_number;
+     AND is_view AND write_number < head.next_write_number
+   GROUP BY key;
   UPDATE fencecache.history
      SET ancestor_ids = (id || ancestor_ids)[:64], fork_positions = (head.position || fork_positions)[:64];
 $$;

@@ -27,13 +27,13 @@ CREATE OR REPLACE FUNCTION fencecache.choose_version_offset() RETURNS bigint LAN
     FROM fencecache.installation, fencecache.history
 $$;
 
--- Raises version_floor above every version of a key prefix. A transaction adds at most 2 to a key's
--- version beyond the sequence, but the write counts from a dump are those of another server's.
+-- Raises version_floor above every version of a key prefix.
 CREATE OR REPLACE FUNCTION fencecache.raise_version_floor(prefix text) RETURNS void LANGUAGE sql AS $$
   UPDATE fencecache.installation SET version_floor = greatest(version_floor, (
     SELECT fencecache.compute_version(t, nextval('fencecache.write_number'))
-           + 2 * pg_snapshot_xmax(pg_current_snapshot())::text::bigint
-           + (SELECT coalesce(max(write_count), 0) FROM fencecache.view_version
+           + (SELECT count(*) FROM fencecache.outbox
+               WHERE key >= prefix AND key < prefix || repeat(U&'\+10FFFF', 256))
+           + (SELECT coalesce(max(write_count), 0) FROM fencecache.write_summary
                WHERE key >= prefix AND key < prefix || repeat(U&'\+10FFFF', 256))
       FROM fencecache.cached_table t WHERE key_prefix = prefix))
 $$;

@@ -6,32 +6,24 @@ LANGUAGE sql IMMUTABLE AS 'SELECT 12000';
 -- that follow the given one in the order of the index outbox_order.
 CREATE OR REPLACE FUNCTION fencecache.list_writes(
   from_snapshot pg_snapshot, to_snapshot pg_snapshot,
-  after_id xid8 = '0', after_number bigint = 0, after_key text = '')
+  after_id xid8 = '0', after_write_id bigint = 0)
 RETURNS SETOF fencecache.outbox LANGUAGE sql STABLE AS $$
   (SELECT * FROM fencecache.outbox
-    WHERE transaction_id = after_id AND (write_number, key) > (after_number, after_key)
-    ORDER BY transaction_id, write_number, key)
+    WHERE transaction_id = after_id AND write_id > after_write_id
+    ORDER BY transaction_id, write_id)
   UNION ALL
   (SELECT * FROM fencecache.outbox
     WHERE transaction_id = ANY (ARRAY(
             SELECT id FROM pg_snapshot_xip(from_snapshot) id
              WHERE id > after_id AND pg_visible_in_snapshot(id, to_snapshot)))
-    ORDER BY transaction_id, write_number, key)
+    ORDER BY transaction_id, write_id)
   UNION ALL
   (SELECT * FROM fencecache.outbox
     WHERE transaction_id >= pg_snapshot_xmax(from_snapshot) AND transaction_id > after_id
       AND transaction_id < pg_snapshot_xmax(to_snapshot)
       AND pg_visible_in_snapshot(transaction_id, to_snapshot)
-    ORDER BY transaction_id, write_number, key)
+    ORDER BY transaction_id, write_id)
   LIMIT fencecache.get_page_size()
-$$;
-
--- Whether a visible row that transaction_id wrote belongs to the batch of batch_snapshot or an
--- earlier one. An id from the future was restored from another server's dump.
-CREATE OR REPLACE FUNCTION fencecache.is_sequenced(transaction_id xid8, batch_snapshot pg_snapshot)
-RETURNS boolean LANGUAGE sql STABLE AS $$
-  SELECT pg_visible_in_snapshot(transaction_id, batch_snapshot)
-      OR transaction_id >= pg_snapshot_xmax(pg_current_snapshot())
 $$;
 
 CREATE OR REPLACE FUNCTION fencecache.lock_log() RETURNS void LANGUAGE plpgsql AS $$
@@ -54,6 +46,8 @@ DECLARE
   write_count integer;
 BEGIN
   PERFORM fencecache.lock_log(), set_config('synchronous_commit', 'local', true);
+  -- REINDEX would deadlock with a later upgrade of the read lock.
+  LOCK fencecache.batch IN ROW EXCLUSIVE MODE;
   SELECT * INTO head FROM fencecache.batch ORDER BY position DESC LIMIT 1;
   PERFORM fencecache.record_schema_changes(head);
   SELECT coalesce(head.position, 0) + 1, head.history_id, false, pg_current_snapshot(), '{}', '{}'
@@ -69,11 +63,11 @@ BEGIN
     appended.causes := appended.causes || changes.causes;
     appended.snapshot := (SELECT pg_current_snapshot());
   END LOOP;
-  -- The sequence passes each write's number before the write has a position.
-  PERFORM fencecache.draw_write_number(write_number)
-     FROM (SELECT write_number FROM fencecache.outbox
-            WHERE exceeds_sequence AND write_number > (SELECT fencecache.get_odd_number())
-            ORDER BY write_number DESC LIMIT 1) highest;
+  IF appended.changed_prefixes <> '{}' THEN
+    -- Their unrecorded writes have no edit numbers.
+    UPDATE fencecache.cached_table SET permit_floor = fencecache.get_next_write_number()
+     WHERE key_prefix = ANY (appended.changed_prefixes);
+  END IF;
   appended := fencecache.assign_history(appended, head, known_history_id, known_position, known_version_base);
 
   IF NOT appended.is_every_key THEN
@@ -101,11 +95,11 @@ END $$;
 -- have the positions after the previous batch, which leaves a position for each changed prefix.
 -- next_cursor is NULL on a last page, and otherwise is the after_cursor of the next call.
 CREATE OR REPLACE FUNCTION fencecache.read_pages(after_position bigint, after_cursor text)
-RETURNS TABLE (page_position bigint, keys text[], write_numbers bigint[], prefixes text[],
+RETURNS TABLE (page_position bigint, keys text[], write_ids bigint[], prefixes text[],
                causes text[], next_cursor text)
 LANGUAGE plpgsql STABLE SET enable_sort = off SET jit = off AS $$
 DECLARE
-  last_write text[] := coalesce(nullif(after_cursor, ''), '{0,0,""}');
+  last_write text[] := coalesce(nullif(after_cursor, ''), '{0,0}');
   previous fencecache.batch;
   batch fencecache.batch;
   write_count integer := 0;
@@ -119,12 +113,10 @@ BEGIN
     EXIT WHEN NOT FOUND;
     page_position := page_position + 1;
     SELECT coalesce(array_agg(key), '{}'),
-           coalesce(array_agg(write_number), '{}'),
-           ARRAY[max(transaction_id)::text, (array_agg(write_number))[count(*)]::text,
-                 (array_agg(key))[count(*)]]
-      INTO keys, write_numbers, last_write
-      FROM fencecache.list_writes(previous.snapshot, batch.snapshot,
-                                  last_write[1]::xid8, last_write[2]::bigint, last_write[3])
+           coalesce(array_agg(write_id), '{}'),
+           ARRAY[max(transaction_id)::text, (array_agg(write_id))[count(*)]::text]
+      INTO keys, write_ids, last_write
+      FROM fencecache.list_writes(previous.snapshot, batch.snapshot, last_write[1]::xid8, last_write[2]::bigint)
      WHERE NOT batch.is_every_key;
     write_count := write_count + cardinality(keys);
     prefixes := '{}';
@@ -140,7 +132,7 @@ BEGIN
       END IF;
       page_position := batch.position;
       next_cursor := NULL;
-      last_write := '{0,0,""}';
+      last_write := '{0,0}';
       previous := batch;
     END IF;
     RETURN NEXT;

@@ -1,62 +1,14 @@
 -- The functions that triggers call. They run with the installer's rights.
 
--- Draws the first number above previous_number.
-CREATE OR REPLACE FUNCTION fencecache.draw_write_number(previous_number bigint) RETURNS bigint
-LANGUAGE plpgsql AS $$
-DECLARE
-  write_number bigint;
-BEGIN
-  LOOP
-    write_number := pg_catalog.nextval('fencecache.write_number');
-    EXIT WHEN pg_catalog.int8gt(write_number, previous_number);
-  END LOOP;
-  RETURN write_number;
-END $$;
-
--- Returns the odd number between the last draw and the next. A schema-only copy has had no draw.
-CREATE OR REPLACE FUNCTION fencecache.get_odd_number() RETURNS bigint LANGUAGE sql AS $$
-  SELECT pg_catalog.int8inc(coalesce(pg_catalog.pg_sequence_last_value('fencecache.write_number'), 0))
-$$;
-
--- Returns a number above all that were drawn, and above the key's previous_number unless this
--- transaction wrote that in plain SQL. It draws none, because nextval would replace the lastval() from
--- which an application or its trigger takes the id of the row that it inserted.
-CREATE OR REPLACE FUNCTION fencecache.choose_write_number(previous_number bigint, previous_id xid8)
-RETURNS bigint LANGUAGE sql AS $$
-  SELECT greatest(
-    fencecache.get_odd_number(),
-    CASE WHEN pg_catalog.xid8eq(previous_id, pg_catalog.pg_current_xact_id())
-          AND pg_catalog.textne(pg_catalog.current_setting('fencecache.offset_sum', true), '') IS NOT TRUE
-         THEN previous_number
-         ELSE pg_catalog.int8or(pg_catalog.int8inc(previous_number), 1) END)
-$$;
-
--- Write numbers of one key rise in commit order, because each is chosen under the lock of the key's
--- row. A new row has no lock yet, so a tombstone can be collected after its number is chosen. The
--- sequence has then passed that number, and the second attempt chooses again under the lock.
-CREATE OR REPLACE FUNCTION fencecache.record_write(written_key text, is_delete boolean) RETURNS bigint
+-- The writes to a table's key take turns. Those to an existing row hold its lock, and the others hold
+-- this one. The lock's row remains until the next checkpoint, so that a commit with one snapshot
+-- conflicts with a write that it cannot see.
+CREATE OR REPLACE FUNCTION fencecache.lock_key(written_key text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  new_write_number bigint;
 BEGIN
-  IF octet_length(written_key) > 1024 THEN
-    RETURN NULL;  -- No client can name this key.
-  END IF;
-  FOR attempt IN 1 .. 2 LOOP
-    WITH recorded AS (
-      INSERT INTO fencecache.key_version AS v
-      VALUES (fencecache.choose_write_number(0, NULL), pg_current_xact_id(), is_delete, written_key)
-      ON CONFLICT (key) DO UPDATE
-         SET write_number = fencecache.choose_write_number(v.write_number, v.transaction_id),
-             transaction_id = excluded.transaction_id, is_deleted = is_delete
-      RETURNING *, fencecache.get_odd_number() AS odd_number)
-    INSERT INTO fencecache.outbox
-    SELECT transaction_id, write_number, key, false, write_number > odd_number
-      FROM recorded WHERE write_number + 1 >= odd_number OR attempt = 2
-    RETURNING write_number INTO new_write_number;
-    EXIT WHEN FOUND;
-  END LOOP;
-  RETURN new_write_number;
+  INSERT INTO fencecache.key_lock AS l VALUES (pg_current_xact_id(), written_key)
+  ON CONFLICT (key) DO UPDATE SET transaction_id = excluded.transaction_id
+   WHERE l.transaction_id <> excluded.transaction_id;
 END $$;
 
 -- Returns table_id if each of its column_numbers has the parallel one of column_names, or else NULL.
@@ -98,8 +50,8 @@ END $$;
 CREATE OR REPLACE FUNCTION fencecache.get_max_outbox_bytes() RETURNS bigint
 LANGUAGE sql IMMUTABLE AS 'SELECT 1073741824';
 
--- Bounds the outbox while no cluster cleans it, at the price of a new history. One write in about
--- 1,000 calls this. A random range of blocks costs the same however many rows are dead.
+-- Bounds the outbox while no cluster cleans it, at the price of a new history.
+-- A random range of blocks costs the same however many rows are dead.
 CREATE OR REPLACE FUNCTION fencecache.trim_outbox() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp
 SET enable_seqscan = off SET enable_tidscan = on SET jit = off AS $$
@@ -120,13 +72,23 @@ BEGIN
     DELETE FROM fencecache.outbox WHERE ctid = ANY (ARRAY(
       SELECT ctid FROM fencecache.outbox
        WHERE ctid >= start_id AND ctid < end_id AND transaction_id <> pg_current_xact_id()
-         -- The next round advances the sequence past this number.
-         AND write_number IS DISTINCT FROM (SELECT max(write_number) FROM fencecache.outbox WHERE exceeds_sequence)
          FOR UPDATE SKIP LOCKED));
     PERFORM fencecache.record_bulk_write('{""}');
   END IF;
 EXCEPTION WHEN serialization_failure THEN
   NULL;  -- Another writer has deleted these rows since this transaction's snapshot.
+END $$;
+
+-- One write in about 1,000 calls this. One call in count_interval counts the transaction's writes.
+CREATE OR REPLACE FUNCTION fencecache.enforce_size_limits(
+  prefixes text[], max_write_count integer, count_interval integer)
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF uuid_hash(gen_random_uuid()) % count_interval = 0 THEN
+    PERFORM fencecache.detect_bulk_write(prefixes, max_write_count);
+  ELSE
+    PERFORM fencecache.trim_outbox();
+  END IF;
 END $$;
 
 CREATE OR REPLACE FUNCTION fencecache.has_bulk_write(prefixes text[]) RETURNS boolean

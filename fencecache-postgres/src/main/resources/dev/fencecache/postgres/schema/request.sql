@@ -19,11 +19,13 @@ BEGIN
     INTO STRICT forgotten FROM fencecache.forgotten_request;
   RETURN QUERY
     SELECT DISTINCT transaction_index,
-           CASE WHEN generated_second <@ forgotten.generated_seconds THEN 'FORGOTTEN_ID'
+           CASE WHEN is_forgotten THEN 'FORGOTTEN_ID'
                 WHEN start_position < forgotten.max_position THEN 'EXPIRED'
                 WHEN deadline_micros <= now_micros THEN 'LATE' ELSE 'SUPERSEDED' END
-      FROM unnest(writes)
-     WHERE generated_second <@ forgotten.generated_seconds OR start_position < forgotten.max_position
+      FROM unnest(writes), LATERAL (
+             SELECT is_outcome_query AND CASE generated_second WHEN -1 THEN forgotten.max_position > 0
+                                         ELSE generated_second <@ forgotten.generated_seconds END) f (is_forgotten)
+     WHERE is_forgotten OR start_position < forgotten.max_position
         OR deadline_micros <= now_micros OR transaction_index = ANY (superseded_indexes);
 END $$;
 
@@ -45,7 +47,7 @@ CREATE OR REPLACE FUNCTION fencecache.has_overwritten_later_write(
   start_position bigint, start_snapshot pg_snapshot) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
   IF current_setting('transaction_isolation') <> 'read committed' THEN
-    RETURN false;  -- The write to key_version would have had a serialization failure.
+    RETURN false;  -- The lock of the row or its key would have had a serialization failure.
   END IF;
   RETURN (SELECT checkpoint_position > start_position FROM fencecache.history) OR EXISTS (
     SELECT key FROM fencecache.outbox WHERE transaction_id = pg_current_xact_id() AND NOT is_view
@@ -77,10 +79,11 @@ LANGUAGE sql AS $$
     DELETE FROM fencecache.request WHERE ctid = ANY (ARRAY(
       SELECT ctid FROM fencecache.request WHERE expires_at < now() LIMIT chunk_size))
     RETURNING coalesce(position, (SELECT fencecache.get_head_position())) AS position,
-              fencecache.get_generated_second(id) AS second),
+              fencecache.get_generated_second(id) AS second, permit_number),
   summarized AS (
     UPDATE fencecache.forgotten_request
        SET max_position = greatest(max_position, (SELECT max(position) FROM deleted)),
+           permit_floor = greatest(permit_floor, (SELECT max(permit_number) FROM deleted)),
            generated_seconds = fencecache.limit_ranges(generated_seconds + (
              SELECT coalesce(range_agg(int8range(second, second + 1)), '{}')
                FROM deleted WHERE second IS NOT NULL), 32)

@@ -303,21 +303,23 @@ BEGIN
     format('a row of table=%I is visible but cannot be locked', cached.table_name);
 END $$;
 
--- Returns the number of this transaction's write to the key after start_number, or NULL.
-CREATE OR REPLACE FUNCTION fencecache.find_write_number(written_key text, start_number bigint)
-RETURNS bigint LANGUAGE plpgsql AS $$
+-- Returns the last visible outbox row of a table's key, or NULL.
+CREATE OR REPLACE FUNCTION fencecache.find_last_write(written_key text, OUT write fencecache.outbox)
+LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN (SELECT write_number FROM fencecache.key_version
-           WHERE key = written_key AND write_number > start_number
-             AND transaction_id = pg_current_xact_id());
+  SELECT * INTO write FROM fencecache.outbox WHERE key = written_key
+   ORDER BY write_number DESC, write_id DESC LIMIT 1;
 END $$;
 
--- Returns the number of this transaction's last write to the key, or 0.
-CREATE OR REPLACE FUNCTION fencecache.get_own_write_number(written_key text) RETURNS bigint
-LANGUAGE sql AS $$
-  SELECT coalesce(CASE WHEN pg_current_xact_id_if_assigned() IS NOT NULL
-                       THEN fencecache.find_write_number(written_key, 0) END, 0)
-$$;
+-- Returns the id of this transaction's last write to the key, or NULL if that precedes start_id.
+CREATE OR REPLACE FUNCTION fencecache.find_write_id(written_key text, start_id bigint)
+RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+  write CONSTANT fencecache.outbox := fencecache.find_last_write(written_key);
+BEGIN
+  RETURN CASE WHEN write.transaction_id = pg_current_xact_id() AND write.write_id >= start_id
+              THEN write.write_id END;
+END $$;
 
 -- Returns the one INSERT, UPDATE or DELETE that triggers and rules see of a write, or NULL if it sets no
 -- column of an existing row. arguments is the SQL for the primary key and the value.
@@ -353,7 +355,7 @@ END $$;
 -- to the row, but a write that they discard is an error.
 CREATE OR REPLACE FUNCTION fencecache.verify_write(
   cached fencecache.cached_table, mapping fencecache.field_mapping, primary_key text, row_value bytea,
-  is_present boolean, start_number bigint, stored_key text, written_row_count bigint)
+  is_present boolean, start_id bigint, stored_key text, written_row_count bigint)
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   has_values boolean;
@@ -363,12 +365,11 @@ BEGIN
       format('table=%I stored a row under another primary key', cached.table_name);
   ELSIF written_row_count > 0 OR (row_value IS NULL AND NOT is_present) THEN
     RETURN;
-  ELSIF fencecache.find_write_number(cached.key_prefix || primary_key, start_number) IS NOT NULL THEN
+  ELSIF fencecache.find_write_id(cached.key_prefix || primary_key, start_id) IS NOT NULL THEN
     RETURN;
   ELSIF NOT is_present AND fencecache.lock_row(cached, primary_key) THEN
     RAISE serialization_failure USING MESSAGE = 'a row was inserted concurrently';
-  ELSIF NOT is_present AND EXISTS (SELECT FROM fencecache.key_version
-                                    WHERE key = cached.key_prefix || primary_key AND write_number > start_number) THEN
+  ELSIF NOT is_present AND (fencecache.find_last_write(cached.key_prefix || primary_key)).write_id >= start_id THEN
     RAISE serialization_failure USING MESSAGE = 'a row was inserted and deleted concurrently';
   ELSIF is_present AND row_value IS NOT NULL THEN
     EXECUTE format('SELECT (SELECT ROW(%s)::text FROM (SELECT t.*) t) = ROW(%s)::text
@@ -385,7 +386,7 @@ END $$;
 
 CREATE OR REPLACE FUNCTION fencecache.write_row(
   cached fencecache.cached_table, mapping fencecache.field_mapping, primary_key text, row_value bytea,
-  must_insert boolean, start_number bigint) RETURNS void LANGUAGE plpgsql AS $$
+  must_insert boolean, start_id bigint) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   is_present CONSTANT boolean :=
     CASE WHEN must_insert THEN false ELSE fencecache.lock_row(cached, primary_key) END;
@@ -412,7 +413,7 @@ BEGIN
   END IF;
   IF stored_key IS DISTINCT FROM primary_key THEN
     PERFORM fencecache.verify_write(
-      cached, mapping, primary_key, row_value, is_present, start_number, stored_key, written_row_count);
+      cached, mapping, primary_key, row_value, is_present, start_id, stored_key, written_row_count);
   END IF;
 END $$;
 
@@ -427,31 +428,30 @@ BEGIN
   IF NOT fencecache.lock_row(cached, write.primary_key) THEN
     RETURN write.expected_version = 0;
   END IF;
-  RETURN write.expected_version = fencecache.compute_version(cached, coalesce(
-    (SELECT write_number FROM fencecache.key_version
-      WHERE key = write.key_prefix || write.primary_key), 0));
+  RETURN write.expected_version = fencecache.get_version(cached, write.key_prefix || write.primary_key);
 END $$;
 
--- Records a write that changed nothing, since its receipt needs a version and a position. No trigger
+-- Records a write that changed nothing, since it is an edit and its receipt needs a position. No trigger
 -- has computed the keys of the views that show the row, or did until its recent deletion.
 CREATE OR REPLACE FUNCTION fencecache.record_unchanged_row(
-  cached fencecache.cached_table, primary_key text, is_delete boolean)
-RETURNS bigint LANGUAGE plpgsql AS $$
-DECLARE
-  write_number CONSTANT bigint :=
-    fencecache.record_write(cached.key_prefix || primary_key, is_delete);
+  cached fencecache.cached_table, primary_key text, is_delete boolean, OUT result_id bigint)
+LANGUAGE plpgsql AS $$
 BEGIN
+  PERFORM fencecache.lock_key(cached.key_prefix || primary_key);
   IF is_delete AND fencecache.count_rows(cached, primary_key, '') > 0 THEN
     RAISE serialization_failure USING MESSAGE = 'a row was inserted concurrently';
   END IF;
   PERFORM set_config('fencecache.has_unknown_view_keys', 'on', true) FROM fencecache.source_table s
     WHERE (s.schema_name, s.table_name) = (cached.schema_name, cached.table_name)
       AND s.key_prefix <> cached.key_prefix;
-  RETURN write_number;
+  INSERT INTO fencecache.outbox (transaction_id, write_number, write_id, key)
+  VALUES (pg_current_xact_id(), fencecache.get_next_write_number(), fencecache.get_next_write_id(),
+          cached.key_prefix || primary_key)
+  RETURNING write_id INTO result_id;
 END $$;
 
 -- Applies the writes one by one if is_ordered, or else with as few statements as possible. Returns
--- their write numbers.
+-- their write ids.
 CREATE OR REPLACE FUNCTION fencecache.apply_writes(writes fencecache.api_write[], is_ordered boolean)
 RETURNS bigint[] LANGUAGE plpgsql AS $$
 DECLARE
@@ -460,8 +460,8 @@ DECLARE
   mapped_names text[];  -- The key prefix and the fields of mapping.
   part record;
   recorded record;
-  start_numbers bigint[];
-  write_numbers bigint[] := array_fill(0::bigint, ARRAY[cardinality(writes)]);
+  start_id bigint;
+  write_ids bigint[] := array_fill(0::bigint, ARRAY[cardinality(writes)]);
 BEGIN
   FOR part IN
     SELECT CASE WHEN is_ordered THEN ordinality ELSE w.step END,
@@ -482,13 +482,12 @@ BEGIN
       mapped_names := part.key_prefix || part.field_names;
       mapping := fencecache.map_fields(cached, part.field_names);
     END IF;
-    start_numbers := ARRAY(SELECT fencecache.get_own_write_number(cached.key_prefix || primary_key)
-                             FROM unnest(part.primary_keys) primary_key);
+    start_id := fencecache.get_next_write_id();
     IF part.is_delete AND part.is_absent THEN
       NULL;
     ELSIF is_ordered THEN
       PERFORM fencecache.write_row(
-        cached, mapping, part.primary_keys[1], part.row_values[1], part.is_absent, start_numbers[1]);
+        cached, mapping, part.primary_keys[1], part.row_values[1], part.is_absent, start_id);
     ELSIF NOT part.is_delete THEN
       PERFORM fencecache.upsert_rows(cached, mapping, part.primary_keys, part.row_values, part.is_absent);
     ELSE
@@ -497,14 +496,14 @@ BEGIN
       USING part.primary_keys;
     END IF;
     FOR recorded IN
-      SELECT * FROM unnest(part.indexes, part.primary_keys, start_numbers) w (index, primary_key, start_number)
+      SELECT * FROM unnest(part.indexes, part.primary_keys) w (index, primary_key)
     LOOP
-      write_numbers[recorded.index] := coalesce(
-        fencecache.find_write_number(cached.key_prefix || recorded.primary_key, recorded.start_number),
+      write_ids[recorded.index] := coalesce(
+        fencecache.find_write_id(cached.key_prefix || recorded.primary_key, start_id),
         fencecache.record_unchanged_row(cached, recorded.primary_key, part.is_delete));
     END LOOP;
   END LOOP;
-  RETURN write_numbers;
+  RETURN write_ids;
 END $$;
 
 -- Planning thousands of statements would outlast the caller's timeout. The next two functions generate a
@@ -528,7 +527,7 @@ RETURNS text LANGUAGE sql STABLE AS $$
     GET DIAGNOSTICS result_count = ROW_COUNT;
     IF stored_key IS DISTINCT FROM item.primary_key THEN
       PERFORM fencecache.verify_write(tables[item.table_index], %4$L, item.primary_key, item.value,
-                                      is_present, start_number, stored_key, result_count);
+                                      is_present, start_id, stored_key, result_count);
     END IF;$sql$,
     format('FROM %I.%I t, (SELECT item.primary_key) w (primary_key) WHERE %s',
            cached.schema_name, cached.table_name, fencecache.match_key(cached)),
@@ -578,7 +577,7 @@ BEGIN
       cached fencecache.cached_table;
       item record;
       is_present boolean;
-      start_number bigint;
+      start_id bigint;
       stored_key text;
       result_count bigint;
     BEGIN
@@ -587,21 +586,21 @@ BEGIN
         EXIT WHEN NOT FOUND;
         is_present := false;
         stored_key := NULL;
-        start_number := fencecache.get_own_write_number(item.key_prefix || item.primary_key);
+        start_id := fencecache.get_next_write_id();
         CASE %s
         ELSE
           cached := tables[item.table_index];
           PERFORM fencecache.write_row(
             cached, fencecache.map_fields(cached, CASE WHEN cached.value_column IS NULL THEN
               fencecache.list_fields(cached.key_columns, cached.key_types, item.primary_key, item.value) END),
-            item.primary_key, item.value, item.is_absent, start_number);
+            item.primary_key, item.value, item.is_absent, start_id);
         END CASE;
       END LOOP;
     END$sql$, item_cursor, key_prefixes, branches));
   CLOSE item_cursor;
 
   RETURN ARRAY(
-    SELECT coalesce(fencecache.find_write_number(w.key_prefix || primary_key, 0),
+    SELECT coalesce(fencecache.find_write_id(w.key_prefix || primary_key, 0),
                     (SELECT fencecache.record_unchanged_row(t, primary_key, value IS NULL)
                        FROM fencecache.cached_table t WHERE t.key_prefix = w.key_prefix))
       FROM unnest(writes) WITH ORDINALITY w ORDER BY ordinality);

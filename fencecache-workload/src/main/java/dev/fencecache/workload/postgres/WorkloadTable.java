@@ -36,10 +36,7 @@ final class WorkloadTable implements WorkloadSchema {
   @SuppressWarnings("InlineFormatString")
   private static final String VERSION_QUERY =
       """
-      SELECT found.history_id, found.version FROM %s, LATERAL (
-        SELECT history_id, fencecache.compute_version(t, write_number) AS version
-          FROM fencecache.crash_marker, fencecache.cached_table t, fencecache.key_version v
-         WHERE table_name = 'item' AND v.key = written.key OFFSET 0) found
+      SELECT found.history_id, found.version FROM %s, fencecache.find_write_version(written.key) found
        ORDER BY written.ordinality;
       """;
 

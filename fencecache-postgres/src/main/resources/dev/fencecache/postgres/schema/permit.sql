@@ -1,0 +1,56 @@
+-- A permit is a draw of the sequence write_number. A key's edit number is the highest among its
+-- writes, each of which has its permit's number or else its write number.
+
+CREATE OR REPLACE FUNCTION fencecache.draw_permits(
+  permit_count integer, OUT history_id bigint, OUT numbers bigint[]) LANGUAGE plpgsql AS $$
+BEGIN
+  -- A permit ends with its history, so a draw need not be durable.
+  SELECT id INTO STRICT history_id FROM fencecache.history;
+  numbers := ARRAY(SELECT nextval('fencecache.write_number') FROM generate_series(1, permit_count));
+END $$;
+
+-- Returns the transactions that their permits do not allow. Before the writes, this decides the outcome.
+-- After them the keys are locked, and it must be repeated with is_applied.
+-- One snapshot shows the edit numbers and the floors, which rise before a summary is deleted.
+CREATE OR REPLACE FUNCTION fencecache.list_refused_permits(writes fencecache.api_write[], is_applied boolean)
+RETURNS TABLE (index integer, outcome text) LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN QUERY
+    SELECT * FROM (
+      SELECT w.transaction_index,
+             CASE WHEN bool_or(w.permit_history_id <> (SELECT id FROM fencecache.history)
+                               OR w.permit_number <= (SELECT permit_floor FROM fencecache.forgotten_request))
+                    THEN 'EXPIRED_PERMIT'
+                  WHEN bool_or(w.permit_number % 2 <> 0 OR w.permit_number > fencecache.get_next_write_number())
+                    THEN 'UNDRAWN_PERMIT'
+                  WHEN bool_or(w.permit_number <= t.permit_floor) THEN 'EXPIRED_PERMIT'
+                  WHEN bool_or(w.rejection IS NULL AND w.permit_number
+                               < CASE WHEN is_applied THEN s.foreign_edit_number ELSE s.edit_number END)
+                    THEN 'SUPERSEDED_PERMIT' END AS refusal
+        FROM unnest(writes) w LEFT JOIN fencecache.cached_table t USING (key_prefix),
+             fencecache.summarize_writes(w.key_prefix || w.primary_key) s
+       WHERE w.permit_number <> -1
+       GROUP BY 1) decided
+     WHERE refusal IS NOT NULL;
+END $$;
+
+-- Gives the applied writes, whose outbox rows have the parallel write_ids, their permits' numbers.
+CREATE OR REPLACE FUNCTION fencecache.record_permits(writes fencecache.api_write[], write_ids bigint[])
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE fencecache.outbox o SET permit_number = w.permit_number
+    FROM (SELECT permit_number, write_ids[ordinality] AS write_id FROM unnest(writes) WITH ORDINALITY
+           WHERE permit_number <> -1) w,
+         LATERAL (SELECT ctid FROM fencecache.outbox
+                   WHERE transaction_id = pg_current_xact_id() AND write_id = w.write_id LIMIT 1) own (row_id)
+   WHERE o.ctid = own.row_id;
+END $$;
+
+-- Expires the permits that are older than retention, or at most twice that. The summaries of absent
+-- rows can then be collected. Only how long permits last depends on the clock.
+CREATE OR REPLACE FUNCTION fencecache.raise_permit_floor(retention interval) RETURNS void LANGUAGE sql AS $$
+  UPDATE fencecache.forgotten_request
+     SET permit_floor = greatest(permit_floor, next_permit_floor), floor_raised_at = now(),
+         next_permit_floor = fencecache.get_next_write_number() - 1
+   WHERE floor_raised_at NOT BETWEEN now() - retention AND now()
+$$;

@@ -1,0 +1,269 @@
+package dev.fencecache.postgres;
+
+import static dev.fencecache.postgres.TestOrigin.createTransaction;
+import static dev.fencecache.postgres.TestOrigin.createWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.core.data.Permit;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.TransactionRequest;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.postgres.CommitStatement.Outcome;
+import dev.fencecache.postgres.schema.Installer;
+import dev.fencecache.postgres.schema.TableCatalog;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No write under a permit reverts a later edit. */
+class PermitIT extends PostgresFixture {
+  private TestOrigin origin;
+
+  @BeforeEach
+  void installAndStart() throws SQLException {
+    installTable("product");
+    origin = startPrimaryOrigin();
+  }
+
+  @Test
+  void appliesPermitsInOrderOfTheirDrawsAndEachOnce() {
+    List<Permit> permits = origin.drawPermits(3);
+    var first = new TransactionRequest(permits.get(0), List.of(createPriceWrite(1, 11)));
+    Receipt receipt = origin.startCommit(first).join();
+
+    assertThat(origin.runCommit(permits.get(2), createPriceWrite(1, 13))).isEqualTo("OK");
+
+    assertThat(origin.runCommit(permits.get(1), createPriceWrite(2, 22), createPriceWrite(1, 12)))
+        .isEqualTo("SUPERSEDED");
+    assertThat(origin.startCommit(first).join().versions()).isEqualTo(receipt.versions());
+    assertThat(origin.runCommit(permits.get(0), createPriceWrite(2, 22)))
+        .isEqualTo("INVALID_REQUEST");
+    assertThat(origin.runCommit(permits.get(1), createPriceWrite(2, 22)))
+        .isEqualTo("INVALID_REQUEST");
+    assertThat(queryLong(connection, "SELECT sum(price) FROM product")).isEqualTo(13 + 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "CREATE UNIQUE INDEX ON product (price)"})
+  void ordersPermitsWithinOneGroup(String schemaChange) throws SQLException {
+    runSql(schemaChange);
+    List<Permit> permits = origin.drawPermits(4);
+
+    var commits =
+        origin.startCommits(
+            IntStream.of(0, 2, 1, 3)
+                .mapToObj(
+                    index ->
+                        new TransactionRequest(
+                            permits.get(index), List.of(createPriceWrite(1, index))))
+                .toList());
+
+    assertThat(commits)
+        .extracting(TestOrigin::getOutcome)
+        .containsExactly("OK", "OK", "SUPERSEDED", "OK");
+    assertThat(IntStream.of(0, 1, 3).mapToObj(index -> commits.get(index).join().versions()[0]))
+        .doesNotHaveDuplicates()
+        .isSorted()
+        .endsWith(origin.read("product:1").version());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "UPDATE product SET price = 5 | SUPERSEDED",
+        "DELETE FROM product | SUPERSEDED",
+        "UPDATE product SET id = -id | SUPERSEDED",
+        "TRUNCATE product | EXPIRED",
+        "ALTER TABLE product ALTER price TYPE bigint USING 5 | EXPIRED",
+        "SELECT fencecache.record_bulk_write('{product:}') | EXPIRED"
+      })
+  void refusesPermitThatPrecedesSql(String statement, String expectedOutcome) throws SQLException {
+    Permit permit = origin.drawPermit();
+
+    runSql(statement);
+
+    assertThat(origin.runCommit(permit, createPriceWrite(1, 77))).isEqualTo(expectedOutcome);
+    assertThat(queryLong(connection, "SELECT count(*) FROM product WHERE price = 77")).isZero();
+    runSql(statement);
+    assertThat(origin.runCommit(origin.drawPermit(), createPriceWrite(1, 77))).isEqualTo("OK");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"product:1, {}", "product:3,"})
+  void recordsEditThatChangesNothing(String key, String value) {
+    List<Permit> permits = origin.drawPermits(2);
+
+    assertThat(origin.runCommit(permits.get(1), createWrite(key, value))).isEqualTo("OK");
+
+    assertThat(origin.runCommit(permits.get(0), createWrite(key, "{\"price\":1}")))
+        .isEqualTo("SUPERSEDED");
+  }
+
+  @Test
+  void keepsEditNumberInSummary() throws SQLException {
+    List<Permit> permits = origin.drawPermits(3);
+    assertThat(origin.runCommit(permits.get(1), createWrite("product:1", null))).isEqualTo("OK");
+
+    changeOwnSchema(
+        """
+        SELECT fencecache.lock_log();
+        UPDATE fencecache.history SET checkpoint_position = (SELECT max(position) FROM fencecache.batch);
+        SELECT fencecache.truncate_log(1000), fencecache.collect_versions('product:', 1000)
+        """);
+
+    assertThat(origin.runCommit(permits.get(0), createPriceWrite(1, 1))).isEqualTo("SUPERSEDED");
+    assertThat(origin.runCommit(permits.get(2), createPriceWrite(1, 2))).isEqualTo("OK");
+  }
+
+  @Test
+  void givesPermitNumberToRowThatTriggerRewrites() throws SQLException {
+    runSql(
+        """
+        CREATE FUNCTION count_edit() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN UPDATE product SET stock = stock + 1 WHERE id = NEW.id; RETURN NULL; END';
+        CREATE TRIGGER count_edit AFTER UPDATE OF price ON product FOR EACH ROW EXECUTE FUNCTION count_edit()
+        """);
+
+    for (Permit permit : origin.drawPermits(2)) {
+      var transaction = new TransactionRequest(permit, List.of(createPriceWrite(1, 11)));
+      assertThat(origin.startCommit(transaction).join().versions())
+          .containsExactly(origin.read("product:1").version());
+    }
+  }
+
+  @Test
+  void supersedesPermitByCommitWithoutOne() {
+    Permit permit = origin.drawPermit();
+    origin.commit(createPriceWrite(1, 11));
+
+    assertThat(origin.runCommit(permit, createWrite("product:1", "{}", 0))).isEqualTo("SUPERSEDED");
+  }
+
+  @Test
+  void deletesRowWhoseEarlierInsertWasUncommitted() throws Exception {
+    Connection insert = beginTransaction("INSERT INTO product VALUES (3)");
+    var delete = new TransactionRequest(origin.drawPermit(), List.of(createWrite("product:3", null)));
+    CompletableFuture<Receipt> firstCopy = origin.startCommit(delete);
+    waitForBlockedSession();
+
+    insert.commit();
+
+    // On a stalled machine the first copy can exceed its lock timeout.
+    assertThat(TestOrigin.getOutcome(firstCopy)).isIn("OK", "UNAVAILABLE", "OVERLOADED");
+    assertThat(TestOrigin.getOutcome(origin.startCommit(delete))).isEqualTo("OK");
+    assertThat(origin.readText("product:3")).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"read committed", "repeatable read", "serializable"})
+  void rollsBackRunningCommitAfterLaterInsertAndDelete(String isolation) throws Exception {
+    runSql("CREATE TABLE seller (id integer PRIMARY KEY)");
+    Connection lockHolder = blockWrites("seller");
+    installTable("seller");
+    var transaction =
+        new TransactionRequest(
+            origin.drawPermit(), List.of(createWrite("seller:1", "{}"), createPriceWrite(3, 30)));
+    closeResource(origin);
+    server.runSql("ALTER ROLE postgres SET default_transaction_isolation = '" + isolation + "'");
+    Connection session = openSession();
+    server.runSql("ALTER ROLE postgres RESET default_transaction_isolation");
+    var attempt = new FutureTask<>(() -> applyTransaction(session, transaction));
+    Thread.startVirtualThread(attempt);
+    waitForBlockedSession();
+
+    runSql("INSERT INTO product VALUES (3)");
+    runSql("DELETE FROM product WHERE id = 3");
+    lockHolder.commit();
+
+    assertThat(attempt).failsWithin(Duration.ofMinutes(1));
+    assertThat(queryLong(connection, "SELECT count(*) FROM product WHERE id = 3")).isZero();
+    assertThat(applyTransaction(openSession(), transaction)).isEqualTo(Outcome.SUPERSEDED_PERMIT);
+  }
+
+  @Test
+  void refusesPermitThatWasNotDrawn() {
+    Permit permit = origin.drawPermit();
+
+    for (long number : new long[] {permit.number() + 1, permit.number() + 2_000_000}) {
+      assertThat(origin.runCommit(new Permit(permit.historyId(), number), createPriceWrite(1, 1)))
+          .isEqualTo("INVALID_REQUEST");
+    }
+    assertThat(origin.runCommit(new Permit(0, 0), createPriceWrite(1, 1))).isEqualTo("EXPIRED");
+  }
+
+  @Test
+  void expiresPermitWithItsOutcome() throws SQLException {
+    Permit permit = origin.drawPermit();
+    assertThat(origin.runCommit(permit, createPriceWrite(1, 11))).isEqualTo("OK");
+
+    runSql(
+        "UPDATE fencecache.request SET expires_at = '-infinity'; SELECT fencecache.delete_expired_requests(10)");
+
+    assertThat(origin.runCommit(permit, createPriceWrite(1, 11))).isEqualTo("EXPIRED");
+  }
+
+  @Test
+  void keepsOutcomeButExpiresUnusedPermitAcrossCrash() throws Exception {
+    List<Permit> permits = origin.drawPermits(2);
+    assertThat(origin.runCommit(permits.get(0), createPriceWrite(1, 11))).isEqualTo("OK");
+    closeResource(origin);
+
+    server.crash();
+    server.start();
+    origin = startPrimaryOrigin();
+
+    assertThat(origin.runCommit(permits.get(0), createPriceWrite(1, 11))).isEqualTo("OK");
+    assertThat(origin.runCommit(permits.get(1), createPriceWrite(1, 12))).isEqualTo("EXPIRED");
+    assertThat(origin.runCommit(origin.drawPermit(), createPriceWrite(1, 13))).isEqualTo("OK");
+  }
+
+  @Test
+  void expiresPermitOfEarlierInstallation() throws Exception {
+    Permit permit = origin.drawPermit();
+    assertThat(origin.runCommit(permit, createPriceWrite(1, 11))).isEqualTo("OK");
+    closeResource(origin);
+    var installer = new Installer(connection);
+    installer.runScript(installer.planUninstall(List.of("product")));
+    runSql("UPDATE product SET price = 12");
+    installTable("product");
+    origin = startPrimaryOrigin();
+    origin.drawPermits(Permit.MAX_DRAW_COUNT);
+
+    assertThat(origin.runCommit(permit, createPriceWrite(1, 11))).isEqualTo("EXPIRED");
+    assertThat(origin.readText("product:1")).contains("12");
+  }
+
+  @Test
+  void numbersWritesOfOneRowInOneBatchInCommitOrder() {
+    var commits =
+        origin.startCommits(
+            List.of(
+                createTransaction(createWrite("product:1", null)),
+                createTransaction(createWrite("product:1", null))));
+
+    assertThat(commits).extracting(commit -> commit.join().exact()).containsExactly(false, true);
+  }
+
+  private static Outcome applyTransaction(Connection session, TransactionRequest transaction)
+      throws SQLException {
+    var request = new CommitStatement.Request(transaction, Long.MAX_VALUE, null);
+    return CommitStatement.applyTransactions(
+            session, TableCatalog.load(session), List.of(request), 0, Duration.ofMinutes(1))
+        .getFirst()
+        .outcome();
+  }
+
+  private static Write createPriceWrite(int id, int price) {
+    return createWrite("product:" + id, "{\"price\":" + price + "}");
+  }
+}
