@@ -18,7 +18,8 @@
 
 typedef Database {
   byte sequence = 2;
-  byte value, write_number; /* The row. Values count the writes of all servers. */
+  byte value;               /* The row. Values count the writes of all servers. */
+  byte write_number, key_count;
   byte batch_value;         /* The row in the last batch. */
   byte batch_number = 2;    /* The number that the last batch drew. */
   byte fork_count;
@@ -44,6 +45,7 @@ inline copy_database(source, target) {
   target.sequence = source.sequence;
   target.value = source.value;
   target.write_number = source.write_number;
+  target.key_count = source.key_count;
   target.batch_value = source.batch_value;
   target.batch_number = source.batch_number;
   target.version_offset = source.version_offset;
@@ -55,17 +57,11 @@ inline copy_database(source, target) {
   }
 }
 
-inline draw_number() {
-  primary.sequence = (MAX(primary.sequence, primary.write_number) | 1) + 1
-}
-
-/* An API commit draws its number, and plain SQL takes an odd one; see write_numbers.pml. */
 inline write_row() {
   write_count++;
   primary.value = write_count;
   if
-  :: draw_number(); primary.write_number = primary.sequence
-  :: primary.write_number = (MAX(primary.sequence, primary.write_number) + 1) | 1
+  :: primary.write_number = primary.sequence + 1; primary.key_count++
 #ifdef TABLE_CHANGE
   :: !was_table_changed -> was_table_changed = true; primary.has_table_change = true
 #endif
@@ -104,11 +100,7 @@ inline run_round() {
   :: else
   fi;
 #endif
-#ifdef MUTANT_BATCH_NUMBER_BELOW_WRITE
   primary.sequence = primary.sequence + 2;
-#else
-  draw_number();
-#endif
   if
   :: primary.needs_history ->
 #if defined(MUTANT_FORK_RAISES_ALL_VERSIONS)
@@ -130,6 +122,7 @@ inline run_round() {
 
 inline read_row() {
   compute_version(primary.write_number);
+  version = version + primary.key_count;
   assert(values_by_version[version] == 0 || values_by_version[version] == primary.value + 1);
   assert(primary.value <= max_value || version > max_version);
   assert(!is_cached || primary.value != cached_value || version == cached_version);

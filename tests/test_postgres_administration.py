@@ -67,7 +67,7 @@ def test_delete_ignores_lock_on_other_partition(database: Database, cluster: Clu
 @expect_failure("collect_versions skips list views")
 def test_version_of_empty_list_is_collected(database: Database, cluster: Cluster, directory: Path) -> None:
     def has_version(key: str) -> bool:
-        return (key,) in database.run_sql("SELECT key FROM fencecache.view_version")
+        return (key,) in database.run_sql("SELECT key FROM fencecache.write_summary")
 
     database.run_sql("CREATE TABLE product (id int PRIMARY KEY, category_id int); CREATE INDEX ON product (category_id)")
     views_file = directory / "views.json"
@@ -77,11 +77,11 @@ def test_version_of_empty_list_is_collected(database: Database, cluster: Cluster
     cluster.start_nodes("--postgres-url", database.url)
     database.run_sql("INSERT INTO product VALUES (1, 7)")
     if not wait_until(lambda: has_version("page:1") and has_version("category:7"), 120):
-        raise TimeoutError("view_version lacks key=page:1 or key=category:7")
+        raise TimeoutError("write_summary lacks key=page:1 or key=category:7")
 
     database.run_sql("DELETE FROM product")
     if not wait_until(lambda: not has_version("page:1"), 120):
-        raise TimeoutError("the cleanup did not delete key=page:1 from view_version")
+        raise TimeoutError("the cleanup did not delete key=page:1 from write_summary")
 
     assert wait_until(lambda: not has_version("category:7"), 10)
 

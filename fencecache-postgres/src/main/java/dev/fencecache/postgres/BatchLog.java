@@ -145,8 +145,7 @@ final class BatchLog {
       if (isWholeBatch) {
         writesById.put(
             new IndexKey(key, writeId),
-            new SequencedWrite(
-                position, slotSequence, lastIds.getOrDefault(key, 0L) == writeId));
+            new SequencedWrite(position, slotSequence, lastIds.getOrDefault(key, 0L) == writeId));
       }
     }
     for (String prefix : page.prefixes.subList(earlyPrefixCount, page.prefixes.size())) {

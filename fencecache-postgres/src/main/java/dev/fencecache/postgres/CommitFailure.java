@@ -12,7 +12,10 @@ import org.postgresql.util.PSQLException;
 final class CommitFailure {
   static final String LOCK_TIMEOUT_STATE = "55P03";
 
-  /** A transaction of the group was superseded or expired while it ran. The next attempt refuses only that. */
+  /**
+   * A transaction of the group was superseded or expired while it ran. The next attempt refuses
+   * only that.
+   */
   static final String SUPERSEDED_STATE = "40F01";
 
   /**

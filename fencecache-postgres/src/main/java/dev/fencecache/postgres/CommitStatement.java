@@ -143,7 +143,10 @@ final class CommitStatement {
 
   private static final Permit NO_PERMIT = new Permit(0, -1);
 
-  /** The commit waits for the synchronous standbys, whatever the role or a trigger has set. */
+  /**
+   * The commit waits for the synchronous standbys, whatever the role or a trigger has set. One of
+   * reserved rows does not, so that the cluster's own rows can be written while a standby is lost.
+   */
   private static final String SQL =
       """
       SELECT set_config('lock_timeout', ?, true),
@@ -160,8 +163,9 @@ final class CommitStatement {
       SELECT fencecache.require_current_tables(?::uuid, ?::text[]),
              set_config('client_min_messages', 'warning', true),
              set_config('synchronous_commit',
-                        CASE current_setting('fencecache.synchronous_commit')
-                          WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true);
+                        CASE WHEN ?::boolean THEN 'local'
+                             WHEN current_setting('fencecache.synchronous_commit') = 'remote_apply'
+                               THEN 'remote_apply' ELSE 'on' END, true);
       SELECT ARRAY(SELECT key FROM fencecache.outbox
                     WHERE transaction_id = pg_current_xact_id_if_assigned() LIMIT ?) AS keys,
              concat(current_setting('fencecache.table_markers', true)) AS table_markers,
@@ -236,9 +240,15 @@ final class CommitStatement {
             writes.stream().mapToLong(planned -> planned.request.deadlineMicros).toArray(),
             writes.stream().mapToLong(planned -> planned.request.getPermit().historyId()).toArray(),
             writes.stream().mapToLong(planned -> planned.request.getPermit().number()).toArray(),
-            writes.stream().map(planned -> planned.request.isOutcomeQuery()).toArray(Boolean[]::new),
+            writes.stream()
+                .map(planned -> planned.request.isOutcomeQuery())
+                .toArray(Boolean[]::new),
             catalog.definitionId(),
             Arrays.stream(keyPrefixes).distinct().toArray(String[]::new),
+            writes.stream()
+                .allMatch(
+                    planned ->
+                        CachedTable.RESERVED.equals(catalog.findDefinition(planned.write.key()))),
             writes.size() + Receipt.MAX_INDIRECT_KEY_COUNT + 1);
     List<PlannedWrite> appliedWrites =
         writes.stream()
@@ -272,7 +282,8 @@ final class CommitStatement {
     }
     List<String> tableNames =
         writes.stream()
-            .filter(planned -> planned.request.rejection == null && !planned.request.isOutcomeQuery())
+            .filter(
+                planned -> planned.request.rejection == null && !planned.request.isOutcomeQuery())
             .map(planned -> planned.address.table().table().toSql())
             .distinct()
             .sorted()

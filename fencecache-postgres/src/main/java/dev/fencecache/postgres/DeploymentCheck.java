@@ -186,9 +186,7 @@ public final class DeploymentCheck {
         Severity.OK,
         "outbox: %d rows, %s; versions: %s"
             .formatted(
-                rowCount,
-                growth.getString("outbox_size"),
-                growth.getString("version_size")));
+                rowCount, growth.getString("outbox_size"), growth.getString("version_size")));
     if (ageSeconds > MAX_CHECKPOINT_AGE.toSeconds()) {
       addFinding(
           Severity.WARNING,

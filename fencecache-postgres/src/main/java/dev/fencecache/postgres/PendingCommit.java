@@ -119,8 +119,7 @@ final class PendingCommit {
         sequencer.awaitSequencing(
             () ->
                 result.indirectKeyHashes() != null
-                    && sequencer.getLog().findWrite(keys.getFirst(), result.writeIds()[0])
-                        != null,
+                    && sequencer.getLog().findWrite(keys.getFirst(), result.writeIds()[0]) != null,
             () -> sendReceipt(result),
             detail -> fail(ErrorCode.INDETERMINATE, detail));
       }

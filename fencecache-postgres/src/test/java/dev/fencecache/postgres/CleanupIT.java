@@ -92,7 +92,8 @@ class CleanupIT extends PostgresFixture {
 
   @Test
   void raisesVersionOfRowThatReturnsAfterManyWritesAndCollection() throws SQLException {
-    runSql("DO $$ BEGIN FOR i IN 1 .. 5000 LOOP UPDATE product SET price = i WHERE id = 1; END LOOP; END $$");
+    runSql(
+        "DO $$ BEGIN FOR i IN 1 .. 5000 LOOP UPDATE product SET price = i WHERE id = 1; END LOOP; END $$");
     long version = origin.read("product:1").version();
     runSql("DELETE FROM product WHERE id = 1");
 

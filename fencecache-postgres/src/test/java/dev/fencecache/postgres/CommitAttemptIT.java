@@ -62,7 +62,8 @@ class CommitAttemptIT extends PostgresFixture {
     origin.commit(createPriceWrite(1, 12));
     TransactionRequest delayed = createGenerated(second + 1);
 
-    assertThat(origin.startCommit(committed.toOutcomeQuery()).join().versions()).isEqualTo(versions);
+    assertThat(origin.startCommit(committed.toOutcomeQuery()).join().versions())
+        .isEqualTo(versions);
     assertThat(runCommit(delayed.toOutcomeQuery())).isEqualTo("CANCELLED");
     assertThat(runCommit(delayed)).isEqualTo("CANCELLED");
     assertThat(readPrice(1)).isEqualTo(12);

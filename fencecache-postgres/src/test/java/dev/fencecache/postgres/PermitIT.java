@@ -152,7 +152,8 @@ class PermitIT extends PostgresFixture {
   @Test
   void deletesRowWhoseEarlierInsertWasUncommitted() throws Exception {
     Connection insert = beginTransaction("INSERT INTO product VALUES (3)");
-    var delete = new TransactionRequest(origin.drawPermit(), List.of(createWrite("product:3", null)));
+    var delete =
+        new TransactionRequest(origin.drawPermit(), List.of(createWrite("product:3", null)));
     CompletableFuture<Receipt> firstCopy = origin.startCommit(delete);
     waitForBlockedSession();
 

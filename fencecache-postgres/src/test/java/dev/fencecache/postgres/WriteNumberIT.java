@@ -10,7 +10,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The write numbers and versions of plain SQL writes. No origin runs, so only the test starts rounds. */
+/**
+ * The write numbers and versions of plain SQL writes. No origin runs, so only the test starts
+ * rounds.
+ */
 class WriteNumberIT extends ViewFixture {
   private static final String UPDATE = "UPDATE item SET stock = stock + 1 WHERE id = 1";
   private static final String ROUND = "(fencecache.append_batch(0, 0)).next_write_number";
@@ -106,7 +109,8 @@ class WriteNumberIT extends ViewFixture {
   @Test
   void insertsAtRepeatableReadKeyThatAnotherTransactionHasDeleted() throws SQLException {
     long version = updateRepeatedly();
-    Connection writer = beginTransaction("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    Connection writer =
+        beginTransaction("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1");
     runSql("DELETE FROM item");
 
     Sql.runStatements(writer, "INSERT INTO item VALUES (1)");

@@ -82,8 +82,8 @@ final class TriggerFunction {
   /**
    * PL/pgSQL keeps a field's type in its cached plan, which the {@code regclass} constant lets
    * {@code ALTER TABLE} invalidate. If the table was renamed first, the session takes the exception
-   * handler, with an {@code internal_error} if the type was dropped. One row in about 1,000
-   * checks a size limit.
+   * handler, with an {@code internal_error} if the type was dropped. One row in about 1,000 checks
+   * a size limit.
    *
    * @param columnNumbers the {@code attnum} of each of {@link #listColumnNames}
    */
