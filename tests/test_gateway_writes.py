@@ -109,7 +109,8 @@ def test_repeat_of_unresolved_write_keeps_later_write(cluster: Cluster, connecti
     cluster.start_nodes("--replicas=0")
     resolve_command(connection, *create_put(connection, "title:1", "second"))
 
-    assert resolve_command(connection, *first) == "SUPERSEDED"
+    # A restart of all members starts a new history, in which earlier permits have expired.
+    assert resolve_command(connection, *first) == "EXPIRED"
     assert read_value(connection, "title:1") == b"second"
 
 

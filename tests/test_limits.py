@@ -1,13 +1,12 @@
 import time
 
 import redis
-from harness import Cluster, Database, expect_failure
+from harness import Cluster, Database
 
 READER_COUNT = 600
 ROWS_PER_READER = 20
 
 
-@expect_failure("an origin refuses all reads of a connection that has a backlog of replies", is_race=True)
 def test_burst_of_large_misses_leaves_small_row_readable(database: Database, cluster: Cluster) -> None:
     database.run_sql("CREATE TABLE document (id int PRIMARY KEY, body text)")
     database.run_sql(r"INSERT INTO document VALUES (-1, 'small'), (0, repeat(E'line\n', 170000))")

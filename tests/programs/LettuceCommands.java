@@ -2,7 +2,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import io.lettuce.core.RedisClient;
-import io.lettuce.core.RedisConnectionException;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.api.async.RedisAsyncCommands;
 import io.lettuce.core.codec.StringCodec;
@@ -16,7 +15,6 @@ import java.util.List;
 
 /** Sends commands through Lettuce for ProgramClient in resends/clients.py. Its argument is a port. */
 final class LettuceCommands {
-  private static final int MAX_CONNECT_ATTEMPT_COUNT = 100;
 
   public static void main(String[] arguments) throws IOException {
     var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
@@ -25,23 +23,11 @@ final class LettuceCommands {
             .withPassword(input.readLine().toCharArray())
             .build();
     try (RedisClient client = RedisClient.create(address)) {
-      RedisAsyncCommands<String, String> commands = connectClient(client);
+      RedisAsyncCommands<String, String> commands = client.connect().async();
       input.lines().forEach(line -> sendCommand(commands, line.split(" ")));
     }
   }
 
-  /** Lettuce reconnects by itself only after its first handshake, which the proxy can cut. */
-  private static RedisAsyncCommands<String, String> connectClient(RedisClient client) {
-    for (int attemptCount = 1; ; attemptCount++) {
-      try {
-        return client.connect().async();
-      } catch (RedisConnectionException e) {
-        if (attemptCount == MAX_CONNECT_ATTEMPT_COUNT) {
-          throw e;
-        }
-      }
-    }
-  }
 
   private static void sendCommand(RedisAsyncCommands<String, String> commands, String[] words) {
     commands

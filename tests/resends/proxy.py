@@ -28,6 +28,7 @@ class FaultyProxy(socketserver.ThreadingTCPServer):
     def __init__(self, ports: list[int]) -> None:
         super().__init__((HOST, 0), ConnectionHandler)
         self.ports = ports
+        self.injects_faults = False
         self.port: int = self.server_address[1]
         self.fault_counts: Counter[str] = Counter()
         threading.Thread(target=self.serve_forever, daemon=True).start()
@@ -75,6 +76,7 @@ class ConnectionHandler(socketserver.BaseRequestHandler):
                 continue
             requests += data
             (fault,) = random.choices(list(FAULT_WEIGHTS), list(FAULT_WEIGHTS.values()))
+            fault = fault if self.server.injects_faults else "none"
             self.server.fault_counts[fault] += 1
             if fault == "delay":
                 time.sleep(random.uniform(0, MAX_DELAY_S))

@@ -63,6 +63,10 @@ class Recorder:
             clients = {
                 library: stack.enter_context(contextlib.closing(start(proxies[port_name].port, self.credential)))
                 for library, (port_name, start) in LIBRARIES.items()}
+            # Lettuce reconnects by itself only after its first handshake has succeeded.
+            self.wait_until_connected(clients["Lettuce"])
+            for proxy in proxies.values():
+                proxy.injects_faults = True
             executor = stack.enter_context(ThreadPoolExecutor(1 + len(LIBRARIES) * WRITERS_PER_LIBRARY))
             stack.callback(self.stopped.set)
             tasks = [executor.submit(self.read_recent_keys)]
@@ -78,6 +82,11 @@ class Recorder:
         for proxy in proxies.values():
             self.fault_counts += proxy.fault_counts
         self.read_final_rows()
+
+    @staticmethod
+    def wait_until_connected(client: Client) -> None:
+        with contextlib.suppress(CommandError):
+            client.draw_permit()
 
     def wait_for_commits(self, tasks: list[Future[None]]) -> None:
         expected_counts = {library: self.commit_counts[library] + COMMITS_BETWEEN_KILLS for library in LIBRARIES}

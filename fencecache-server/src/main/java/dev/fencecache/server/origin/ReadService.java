@@ -19,8 +19,6 @@ import dev.fencecache.core.signing.Signer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.WeakHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,13 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class ReadService {
   private static final int MAX_WAIT_MILLIS = 5000;
 
-  /** Beyond this, a connection that is not writable has its reads refused. */
-  private static final long MAX_EXCESS_REPLY_BYTES = 4L << 20;
-
-  /** Beyond this, large replies of reads in progress are dropped, or the connection would close. */
-  private static final long MAX_UNSENT_REPLY_BYTES = 48L << 20;
-
-  private static final int MIN_LARGE_REPLY_BYTES = 64 << 10;
   private static final int REPLY_BYTES_PER_RESULT = 256;
   private static final RequestError BACKLOG_ERROR =
       new RequestError(
@@ -49,8 +40,7 @@ final class ReadService {
   private final AdmissionController admission;
   private final ReadScheduler scheduler;
   private final int maxPendingReadCount;
-  // The bytes of the replies sent to each connection since it was last seen writable.
-  private final Map<Connection, Long> excessReplyBytes = new WeakHashMap<>();
+  private final ReplyBacklog backlog = new ReplyBacklog();
   private int pendingReadCount;
 
   ReadService(
@@ -101,7 +91,7 @@ final class ReadService {
     if (error == null) {
       error = gate.checkHistory(historyId);
     }
-    if (error == null && (hasTooManyPendingReads(connection) || hasReplyBacklog(connection))) {
+    if (error == null && (hasTooManyPendingReads(connection) || !backlog.admitsRead(connection))) {
       error = BACKLOG_ERROR;
     }
     return error;
@@ -111,15 +101,6 @@ final class ReadService {
   private boolean hasTooManyPendingReads(Connection connection) {
     return pendingReadCount >= maxPendingReadCount
         || (pendingReadCount >= maxPendingReadCount / 2 && scheduler.hasWaitingReads(connection));
-  }
-
-  /** One large value makes a connection briefly unwritable, which is no reason to refuse. */
-  private boolean hasReplyBacklog(Connection connection) {
-    if (connection.isWritable()) {
-      excessReplyBytes.remove(connection);
-      return false;
-    }
-    return excessReplyBytes.getOrDefault(connection, 0L) > MAX_EXCESS_REPLY_BYTES;
   }
 
   private static long countValueBytes(List<@Nullable Answer> answers) {
@@ -140,6 +121,7 @@ final class ReadService {
     private int admittedCount;
     private int completedCount;
     private long valueBytes;
+    private boolean startedInBacklog;
     private boolean finished;
 
     RowRead(Connection connection, ReadRequest request) {
@@ -173,9 +155,10 @@ final class ReadService {
 
     private void readChunk(int chunkIndex, List<Key> keys) {
       // The connection can have closed, or received other replies, since the request arrived.
-      if (hasReplyBacklog(connection)) {
+      if (!backlog.admitsRead(connection)) {
         onRefused(BACKLOG_ERROR);
       } else if (!finished) {
+        startedInBacklog |= backlog.hasLargeReplyBacklog(connection);
         database.read(
             keys,
             Callback.of(chunk -> completeChunk(chunkIndex, keys.size(), chunk), this::failChunk));
@@ -195,9 +178,7 @@ final class ReadService {
       valueBytes += chunkBytes;
       if (valueBytes > ReadLimit.MAX_VALUE_BYTES) {
         onRefused(ReadLimit.ERROR);
-      } else if (valueBytes >= MIN_LARGE_REPLY_BYTES
-          && hasReplyBacklog(connection)
-          && excessReplyBytes.getOrDefault(connection, 0L) > MAX_UNSENT_REPLY_BYTES) {
+      } else if (!backlog.admitsReply(connection, valueBytes, startedInBacklog)) {
         onRefused(BACKLOG_ERROR);
       }
       if (finished) {
@@ -208,10 +189,7 @@ final class ReadService {
       if (completedCount == readCount) {
         List<@Nullable Answer> results = new ArrayList<>(readCount);
         chunks.forEach(results::addAll);
-        if (!connection.isWritable()) {
-          long byteCount = valueBytes + (long) REPLY_BYTES_PER_RESULT * readCount;
-          excessReplyBytes.merge(connection, byteCount, Long::sum);
-        }
+        backlog.recordReply(connection, valueBytes, (long) REPLY_BYTES_PER_RESULT * readCount);
         connection.send(createReply(results));
         finishRequest();
       }

@@ -402,6 +402,31 @@ class OriginTest {
   }
 
   @Test
+  void admitsSmallReadsPastLargeRepliesUpToTheirOwnLimit() {
+    Key smallKey = Key.of("small");
+    cluster.group.commitWrites(
+        List.of(
+            new Write(KEY, new byte[1_000_000], Write.ANY_VERSION),
+            new Write(smallKey, new byte[60_000], Write.ANY_VERSION)));
+    var floor = new LogPosition(cluster.group.getHead().historyId(), 0);
+    var connection = new ApplicationConnection();
+    connection.writable = false;
+
+    for (int index = 0; index < 8 + 72; index++) {
+      List<Key> keys = List.of(index < 8 ? KEY : smallKey);
+      cluster
+          .origins
+          .get("primary-1")
+          .onMessage(
+              connection, new ReadRequest(index, keys, floor, ReadPriority.NORMAL, 0, false));
+      cluster.runMillis(5);
+    }
+
+    // The 5th large reply and the 70th small one each exceed 4 MiB.
+    assertThat(connection.errorCodes).hasSize(3 + 2).containsOnly(ErrorCode.OVERLOADED);
+  }
+
+  @Test
   void requiresPermissionsForReservedKeysAndSubscriptions() {
     var connection = new ApplicationConnection();
     Origin origin = cluster.origins.get("primary-1");
