@@ -6,14 +6,21 @@ from dataclasses import dataclass
 from pathlib import Path
 
 MEMORY_BYTES_PER_CORE = 2 << 30
-# The namespaces end with the command, and so does every process that it leaves behind. Some tests
-# need an address that is not loopback; this one is reserved for documentation. The names that
-# `ip netns add` creates are private too.
+ISOLATION_SCRIPT = """
+set -e
+ip link set lo up
+# Some tests need an address that is not loopback. This one is reserved for documentation.
+ip address add 192.0.2.1/32 dev lo
+# Jobs would share the names of `ip netns add`, and the files that JVMs name after their process ids.
+for directory in /run/netns /tmp/hsperfdata_root; do
+  mkdir -p $directory
+  mount -t tmpfs -o mode=755 tmpfs $directory
+done
+"$@" || exit
+"""
+# The namespaces end with the command, and so does every process that it leaves behind.
 ISOLATION_PREFIX = [
-    *"unshare --net --pid --fork --mount-proc --kill-child bash -c".split(),
-    "ip link set lo up && ip address add 192.0.2.1/32 dev lo &&"
-    ' mkdir -p /run/netns && mount -t tmpfs tmpfs /run/netns && "$@"; exit $?',
-    "isolate",
+    *"unshare --net --ipc --pid --fork --mount-proc --kill-child bash -c".split(), ISOLATION_SCRIPT, "job"
 ]
 
 
