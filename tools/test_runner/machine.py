@@ -42,7 +42,7 @@ def detect_capacity() -> Capacity:
 
 
 class LoadMeter:
-    """Measures the share of this process's CPUs that work of normal priority uses."""
+    """Measures the share of this process's CPUs that work of normal priority, or the hypervisor, takes."""
 
     def __init__(self) -> None:
         self.cpu_names = {f"cpu{index}" for index in os.sched_getaffinity(0)}
@@ -55,9 +55,9 @@ class LoadMeter:
         for line in Path("/proc/stat").read_text().splitlines():
             name, *fields = line.split()
             if name in self.cpu_names:
-                user, nice, system, idle, iowait, irq, softirq = map(int, fields[:7])
-                busy_ticks += user + system + irq + softirq
-                total_ticks += user + nice + system + idle + iowait + irq + softirq
+                user, nice, system, idle, iowait, irq, softirq, steal = map(int, fields[:8])
+                busy_ticks += user + system + irq + softirq + steal
+                total_ticks += user + nice + system + idle + iowait + irq + softirq + steal
         load = (busy_ticks - self.busy_ticks) / max(1, total_ticks - self.total_ticks)
         self.busy_ticks, self.total_ticks = busy_ticks, total_ticks
         return load
