@@ -24,7 +24,7 @@ bool is_row_locked; /* Also by an uncommitted insert, through the unique index. 
 bool is_key_locked;
 
 Write outbox[WRITE_COUNT];
-byte summary_number, summary_count, summary_edit_number, folded_number;
+byte summary_number = 1, summary_count = 6, summary_edit_number = 1, folded_number;
 byte version_offset, permit_floor, prefix_floor;
 bool has_bulk_write, had_bulk_write, had_crash;
 
@@ -33,6 +33,7 @@ byte drawn, recorded, old_history; /* Sets of permits. */
 
 /* Sets of writers for which something has changed since their start. */
 byte missed_row, missed_key_lock, missed_offset;
+byte open_commits, open_snapshots; /* Sets of writers. */
 
 /* The checker's record. */
 byte applied, overtaken; /* Sets of permits. */
@@ -42,7 +43,6 @@ bool has_unserved_write = true;
 byte i, key_number, key_count, key_edit_number; /* The results of summarize_writes. */
 
 #define SELF (1 << _pid)
-#define ALL_WRITERS 3
 #define PERMIT_BIT (1 << permit)
 
 inline summarize_writes() {
@@ -89,9 +89,6 @@ end:
   :: atomic {
        started_count < WRITE_COUNT ->
        started_count++;
-       missed_row = missed_row & ~SELF;
-       missed_key_lock = missed_key_lock & ~SELF;
-       missed_offset = missed_offset & ~SELF;
        permit = NO_PERMIT;
        if
        :: skip
@@ -106,6 +103,8 @@ end:
        :: is_delete = true
        :: skip
        fi;
+       open_commits = open_commits | (is_commit -> SELF : 0);
+       open_snapshots = open_snapshots | (has_one_snapshot -> SELF : 0);
        summarize_writes();
        count = (has_one_snapshot -> key_count : 0);
        if
@@ -197,12 +196,17 @@ end:
        outbox[i].edit_number = (permit == NO_PERMIT -> number : permits[permit]);
 #endif
        is_present = (holds_row -> !is_delete : is_present);
-       missed_row = (holds_row -> ALL_WRITERS : missed_row);
-       missed_key_lock = (holds_key || has_one_snapshot -> ALL_WRITERS : missed_key_lock);
+       missed_row = (holds_row -> open_snapshots : missed_row);
+       missed_key_lock = (holds_key || has_one_snapshot -> open_snapshots : missed_key_lock);
        has_unserved_write = true;
        summarize_writes();
        assert(!is_commit || is_delete || key_count == count + 1);
 finish:
+       missed_row = missed_row & ~SELF;
+       missed_key_lock = missed_key_lock & ~SELF;
+       missed_offset = missed_offset & ~SELF;
+       open_commits = open_commits & ~SELF;
+       open_snapshots = open_snapshots & ~SELF;
        is_row_locked = is_row_locked && !holds_row;
        is_key_locked = is_key_locked && !holds_key;
        permit = 0; number = 0; count = 0; earlier_permits = 0;
@@ -266,7 +270,7 @@ end:
   do
   :: atomic {
        if
-       :: draw_count < DRAW_COUNT -> draw_count++; sequence = sequence + 2
+       :: draw_count < DRAW_COUNT -> draw_count++; sequence = sequence + 8 /* Several rounds. */
        :: drawn != (1 << PERMIT_COUNT) - 1 ->
           do
           :: drawn & (1 << i) -> i++
@@ -283,8 +287,7 @@ end:
           has_unserved_write = false
        :: fold_or_truncate()
        :: COLLECTION -> /* Outcomes are deleted, and the floor rises. */
-          choose_value(i, 1, sequence / 2);
-          permit_floor = MAX(permit_floor, 2 * i);
+          permit_floor = sequence + 1;
           log_sequence(permit_floor);
           for (i : 0 .. PERMIT_COUNT - 1) {
 #ifdef MUTANT_OUTCOME_DELETED_ABOVE_FLOOR
@@ -302,7 +305,7 @@ end:
           :: key_count == 0 ->
              summary_number = 0; summary_count = 0; summary_edit_number = 0; folded_number = 0;
              log_sequence(sequence);
-             missed_key_lock = ALL_WRITERS /* Through the update of cached_table. */
+             missed_key_lock = open_snapshots /* Through the update of cached_table. */
           :: else
           fi
        :: BULK_WRITE && !had_bulk_write && !is_row_locked && !is_key_locked -> /* Also TRUNCATE or DDL. */
@@ -322,13 +325,13 @@ end:
 #ifndef MUTANT_BULK_WRITE_KEEPS_PERMITS
           prefix_floor = sequence + 1;
 #endif
-          missed_offset = ALL_WRITERS
+          missed_offset = open_commits
        :: CRASH && !had_crash && !is_row_locked && !is_key_locked ->
           /* The draws that no write has seen can be lost. fork_versions.pml has lost writes. */
           had_crash = true;
           sequence = logged_sequence;
           old_history = drawn;
-          missed_offset = ALL_WRITERS
+          missed_offset = open_commits
        fi;
        clear_results()
      }

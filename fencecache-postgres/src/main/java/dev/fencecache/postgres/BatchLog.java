@@ -71,6 +71,7 @@ final class BatchLog {
   private record IndexKey(Key key, long writeId) {}
 
   private final LinkedHashMap<IndexKey, SequencedWrite> writesById = new LinkedHashMap<>();
+  private final FrequentKeys frequentKeys = new FrequentKeys();
   private final Lineage lineage;
   private final Outbox outbox;
   private LogPosition head;
@@ -105,6 +106,10 @@ final class BatchLog {
   /** Returns the records from the checkpoint through {@link #getCursor}. */
   Outbox getOutbox() {
     return outbox;
+  }
+
+  FrequentKeys getFrequentKeys() {
+    return frequentKeys;
   }
 
   /** Returns null while a batch is partly loaded. */
@@ -142,6 +147,7 @@ final class BatchLog {
       Key key = page.keys.get(index);
       long writeId = page.writeIds[index];
       long slotSequence = outbox.addRecord(position, key, false);
+      frequentKeys.countWrite(key);
       if (isWholeBatch) {
         writesById.put(
             new IndexKey(key, writeId),

@@ -26,6 +26,7 @@ final class LogCleaner {
           """);
   private static final String TRUNCATE_SQL =
       wrapStatement("SELECT fencecache.truncate_log(10000) AS has_more");
+  private static final String FOLD_SQL = wrapStatement("SELECT fencecache.fold_writes(?)");
   private static final String EXPIRE_SQL =
       wrapStatement("SELECT fencecache.delete_expired_requests(50000) AS has_more");
   private static final String PERMIT_FLOOR_SQL =
@@ -38,6 +39,7 @@ final class LogCleaner {
   private final PostgresSettings settings;
   private @Nullable SlotCounts nextCheckpoint;
   private boolean isRunning;
+  private boolean isFolding;
 
   LogCleaner(SqlExecutor executor, CatalogCache catalogCache, PostgresSettings settings) {
     this.executor = executor;
@@ -66,6 +68,22 @@ final class LogCleaner {
                 "Log cleanup failed and will be retried: {}", Sql.describeFailure(exception));
           });
     }
+  }
+
+  /** Keeps the cost of reading a key's version independent of its write rate. */
+  void foldFrequentKeys(BatchLog log) {
+    if (isFolding || !log.getFrequentKeys().hasKeysToFold()) {
+      return;
+    }
+    isFolding = true;
+    String[] keys = log.getFrequentKeys().takeKeys().toArray(String[]::new);
+    executor.submitTask(
+        connection -> Sql.runStatements(connection, FOLD_SQL, (Object) keys),
+        _ -> isFolding = false,
+        exception -> {
+          isFolding = false;
+          LOGGER.debug("Folding key_count={} keys failed", keys.length, exception);
+        });
   }
 
   /** Runs on a JDBC thread for at most about one interval. Returns whether more remains. */

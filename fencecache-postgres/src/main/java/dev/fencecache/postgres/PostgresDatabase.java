@@ -548,6 +548,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
       }
       head = sequencer.getLog().getHead();
       replication.onRound(head, status);
+      cleaner.foldFrequentKeys(sequencer.getLog());
       applyDecision();
       context.execute(replication::startBarrierIfNeeded);
     }

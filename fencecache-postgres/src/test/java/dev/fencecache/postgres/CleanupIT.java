@@ -104,6 +104,21 @@ class CleanupIT extends PostgresFixture {
   }
 
   @Test
+  void foldsWritesOfFrequentKeyBeforeTheyAreTruncated() throws Exception {
+    closeResource(origin);
+    origin = startPrimaryOrigin();
+    String foldedCountSql =
+        "SELECT count(*) FROM fencecache.write_summary WHERE key = 'product:1' AND folded_number > 0";
+
+    TestOrigin.waitUntil(
+        () -> {
+          Receipt receipt = origin.commit(TestOrigin.createWrite("product:1", "{}"));
+          assertThat(receipt.versions()).containsExactly(origin.read("product:1").version());
+          return queryLong(connection, foldedCountSql) == 1;
+        });
+  }
+
+  @Test
   void collectsVersionsThatTruncateOrphaned() throws SQLException {
     runSql("INSERT INTO product SELECT generate_series(3, 2502)");
     waitForRowCounts(2500);
