@@ -149,7 +149,7 @@ final class CommitStatement {
    */
   private static final String SQL =
       """
-      SELECT set_config('lock_timeout', ?, true),
+      SELECT set_config('lock_timeout', ?, true), set_config('fencecache.was_blocked', ?, true),
              set_config('fencecache.offset_sum', sum(version_offset)::text, true),
              set_config('fencecache.synchronous_commit', current_setting('synchronous_commit'), true)
         FROM fencecache.cached_table;
@@ -221,6 +221,7 @@ final class CommitStatement {
             createSql(
                 connection, catalog.defaultIsolation(), writes, lockTimeoutMillis, wasBlocked),
             Long.toString(lockTimeoutMillis),
+            Boolean.toString(wasBlocked),
             writes.stream().mapToInt(PlannedWrite::transactionIndex).toArray(),
             writes.stream().map(PlannedWrite::formatRequestId).toArray(String[]::new),
             writes.stream().map(PlannedWrite::digest).toArray(byte[][]::new),

@@ -10,6 +10,7 @@ import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.CachedTable;
 import dev.fencecache.postgres.schema.CachedView;
 import dev.fencecache.postgres.schema.Definition;
+import dev.fencecache.postgres.schema.KeyColumns;
 import dev.fencecache.postgres.schema.TableCatalog;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +61,12 @@ final class RowQuery {
   record Refused(@Nullable Definition definition, ErrorCode code, String detail)
       implements Result {}
 
-  private record ReadStatement(String fingerprintId, String sql) {}
+  /** {@code fingerprint} is a row of {@code FINGERPRINT_QUERY}. */
+  private record ReadStatement(Row fingerprint, String sql) {
+    String getFingerprintId() {
+      return fingerprint.getString("fingerprint_id");
+    }
+  }
 
   /** The bytes that a query may still read of one table or view. The last value can exceed it. */
   private static final class ByteBudget {
@@ -86,20 +93,41 @@ final class RowQuery {
           SELECT fencecache.find_problem(fencecache.list_facts(key_prefix)) AS problem,
                  fingerprint_id::text,
                  EXISTS (SELECT FROM unnest(fingerprint) fact
-                          WHERE starts_with(fact, 'the type of ')) AS has_user_type
+                          WHERE starts_with(fact, 'the type of ')) AS has_user_type,
+                 EXISTS (SELECT FROM fencecache.source_table s
+                           JOIN pg_namespace n ON nspname = s.schema_name
+                           JOIN pg_class ON (relname, relnamespace) = (s.table_name, n.oid)
+                          WHERE s.key_prefix = cached_table.key_prefix AND relkind = 'p') AS has_partitions
             FROM fencecache.installation, fencecache.cached_table
            WHERE key_prefix = ? AND definition_id = ?::uuid
           """,
           "lock_timeout=1s");
 
   private static final int MAX_RETRY_COUNT = 2;
+  private static final Duration PARTITION_LOCK_TIMEOUT = Duration.ofMillis(2);
 
   private final CatalogCache catalogCache;
   private final Duration lockTimeout;
   private final Duration statementTimeout;
+  private final boolean prunesPartitions;
   private final Map<Definition, ReadStatement> statements = new ConcurrentHashMap<>();
 
   RowQuery(CatalogCache catalogCache, Duration lockTimeout, Duration statementTimeout) {
+    this(catalogCache, lockTimeout, statementTimeout, /* prunesPartitions= */ false);
+  }
+
+  /**
+   * Creates a query.
+   *
+   * @param prunesPartitions whether to plan each key of a partitioned table by itself, which is
+   *     slower but locks only that key's partition
+   */
+  RowQuery(
+      CatalogCache catalogCache,
+      Duration lockTimeout,
+      Duration statementTimeout,
+      boolean prunesPartitions) {
+    this.prunesPartitions = prunesPartitions;
     this.catalogCache = catalogCache;
     this.lockTimeout = lockTimeout;
     this.statementTimeout = statementTimeout;
@@ -188,10 +216,16 @@ final class RowQuery {
     for (int retryCount = 0; ; retryCount++) {
       SQLException failure = null;
       try {
-        List<Result> results =
-            statement == null
-                ? List.of()
-                : runStatement(connection, statement, catalog, definition, primaryKeys, budget);
+        List<Result> results;
+        if (statement == null) {
+          results = List.of();
+        } else if (prunesPartitions && statement.fingerprint.isTrue("has_partitions")) {
+          results =
+              runPrunedStatements(
+                  connection, statement.fingerprint, catalog, definition, primaryKeys, budget);
+        } else {
+          results = runStatement(connection, statement, catalog, definition, primaryKeys, budget);
+        }
         if (!results.isEmpty()) {
           return results;
         }
@@ -203,8 +237,7 @@ final class RowQuery {
         }
         Sql.runStatements(connection, "ROLLBACK");
         if (Sql.hasState(e, "55", "57")) {
-          String detail = definition.describeName() + ": " + Sql.describeFailure(e);
-          return Collections.nCopies(primaryKeys.size(), new Blocked(definition, detail));
+          return Collections.nCopies(primaryKeys.size(), createBlocked(definition, e));
         }
         failure = e;
       }
@@ -217,7 +250,7 @@ final class RowQuery {
       Row fingerprint = rows.getFirst();
       if (retryCount == MAX_RETRY_COUNT
           || (statement != null
-              && statement.fingerprintId.equals(fingerprint.getString("fingerprint_id")))) {
+              && statement.getFingerprintId().equals(fingerprint.getString("fingerprint_id")))) {
         if (failure != null
             && Sql.hasState(failure, "22", "54", "XX000")
             && primaryKeys.stream().anyMatch(Objects::nonNull)
@@ -230,9 +263,66 @@ final class RowQuery {
         return Collections.nCopies(
             primaryKeys.size(), explainFailure(definition, fingerprint, failure));
       }
-      statement = createStatement(definition, fingerprint);
+      statement =
+          createStatement(definition, fingerprint, KeyColumns::createCondition, lockTimeout);
       statements.put(definition, statement);
     }
+  }
+
+  private static Blocked createBlocked(Definition definition, SQLException timeout) {
+    return new Blocked(definition, definition.describeName() + ": " + Sql.describeFailure(timeout));
+  }
+
+  /**
+   * Like {@link #runStatement}. It waits for the tables themselves, but not for a partition, whose
+   * lock would delay the keys of the others.
+   */
+  private List<Result> runPrunedStatements(
+      Connection connection,
+      Row fingerprint,
+      TableCatalog catalog,
+      Definition definition,
+      Collection<@Nullable String> primaryKeys,
+      ByteBudget budget)
+      throws SQLException {
+    ReadStatement tableStatement =
+        createStatement(
+            definition, fingerprint, key -> key.createConstantCondition(null), lockTimeout);
+    runStatement(
+        connection, tableStatement, catalog, definition, Collections.singleton(null), budget);
+    var results = new ArrayList<Result>();
+    for (String primaryKey : primaryKeys) {
+      ReadStatement statement =
+          createStatement(
+              definition,
+              fingerprint,
+              key -> key.createConstantCondition(primaryKey),
+              PARTITION_LOCK_TIMEOUT);
+      try {
+        List<Result> keyResults =
+            runStatement(
+                connection,
+                statement,
+                catalog,
+                definition,
+                Collections.singleton(primaryKey),
+                budget);
+        if (keyResults.isEmpty()) {
+          return keyResults;
+        }
+        results.addAll(keyResults);
+      } catch (SQLException e) {
+        if (!Sql.hasState(e, "55P03")) {
+          throw e;
+        }
+        Sql.runStatements(connection, "ROLLBACK");
+        results.add(createBlocked(definition, e));
+      }
+      if (budget.isExceeded()) {
+        break;
+      }
+    }
+    return results;
   }
 
   /** Refuses only the keys whose rows make an otherwise valid statement fail. */
@@ -378,7 +468,11 @@ final class RowQuery {
         .formatted(Sql.quoteLiteral(definition.keyPrefix()), fingerprintId);
   }
 
-  private ReadStatement createStatement(Definition definition, Row fingerprint) {
+  private ReadStatement createStatement(
+      Definition definition,
+      Row fingerprint,
+      Function<KeyColumns, String> conditionFactory,
+      Duration statementLockTimeout) {
     String fingerprintId = fingerprint.getString("fingerprint_id");
     // This must be a top-level statement: its snapshot is then taken after its locks, and so after
     // a table rewrite that it waited for. A snapshot from before the rewrite sees an empty table.
@@ -414,12 +508,12 @@ final class RowQuery {
       """
                 .formatted(
                     fingerprintId,
-                    definition.createValueExpression(),
+                    definition.createValueExpression(conditionFactory),
                     Limits.MAX_VALUE_BYTES + 1,
                     fingerprint.isTrue("has_user_type")
                         ? createTypeCheck(definition, fingerprintId)
                         : ""),
-            "lock_timeout=" + lockTimeout.toMillis(),
+            "lock_timeout=" + statementLockTimeout.toMillis(),
             "statement_timeout=" + statementTimeout.toMillis(),
             "search_path=pg_catalog",
             // The fetched values must not spill to a temporary file.
@@ -429,6 +523,6 @@ final class RowQuery {
             "IntervalStyle=iso_8601",
             "bytea_output=hex",
             "extra_float_digits=1");
-    return new ReadStatement(fingerprintId, sql);
+    return new ReadStatement(fingerprint, sql);
   }
 }

@@ -107,7 +107,12 @@ final class RowReader {
             new RowQuery(catalogCache, Duration.ofMillis(2), Duration.ofSeconds(1)),
             SHARED_QUERY_COUNT,
             SHARED_CAPACITY);
-    isolatedQuery = new RowQuery(catalogCache, Duration.ofSeconds(1), Duration.ofSeconds(10));
+    isolatedQuery =
+        new RowQuery(
+            catalogCache,
+            Duration.ofSeconds(1),
+            Duration.ofSeconds(10),
+            /* prunesPartitions= */ true);
   }
 
   void readRows(List<Key> keys, boolean isPrimary, Callback<List<@Nullable Answer>> callback) {

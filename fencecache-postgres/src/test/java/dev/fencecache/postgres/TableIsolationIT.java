@@ -44,6 +44,35 @@ class TableIsolationIT extends ViewFixture {
   }
 
   @Test
+  void readsAndWritesOtherPartitionsWhileOneIsLocked() throws SQLException {
+    runSql(
+        """
+        CREATE TABLE sale (day date, name text, amount integer, PRIMARY KEY (day, name))
+          PARTITION BY RANGE (day);
+        CREATE TABLE sale_archive PARTITION OF sale FOR VALUES FROM (MINVALUE) TO ('2026-01-01');
+        CREATE TABLE sale_current PARTITION OF sale FOR VALUES FROM ('2026-01-01') TO (MAXVALUE);
+        INSERT INTO sale VALUES ('2025-01-01', 'a', 1), ('2026-03-01', 'it''s: ?', 2), ('2026-03-01', 'b', 3)
+        """);
+    installTable("sale");
+    installViews("\"amount\": {\"table\": \"sale\", \"columns\": [\"amount\"]}");
+    TestOrigin origin = startPrimaryOrigin();
+    Connection maintenance = beginTransaction("LOCK TABLE sale_archive");
+
+    CompletableFuture<Answer> blockedRead = origin.startRead("sale:2025-01-01:a");
+    assertThat(origin.readText("amount:2026-03-01:it's%3A ?")).isEqualTo("{\"amount\":2}");
+    origin.commit(TestOrigin.createWrite("sale:2026-03-01:it's%3A ?", null));
+    origin.commit(
+        TestOrigin.createWrite("sale:2026-03-01:b", null),
+        TestOrigin.createWrite("sale:2026-03-01:c", "{\"amount\":4}"));
+
+    assertThat(origin.readText("sale:2026-03-01:b")).isNull();
+    assertThat(origin.readText("amount:2026-03-01:c")).isEqualTo("{\"amount\":4}");
+    assertThatThrownBy(blockedRead::join).hasMessageContainingAll("UNAVAILABLE", "lock");
+    maintenance.commit();
+    assertThat(origin.readText("amount:2025-01-01:a")).isEqualTo("{\"amount\":1}");
+  }
+
+  @Test
   void refusesUnrecordedTableBeforeItUsesReadCapacity() throws SQLException {
     installViews(CATALOG_VIEWS);
     TestOrigin origin = startPrimaryOrigin();

@@ -4,6 +4,7 @@ import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +52,7 @@ public record CachedTable(
   }
 
   @Override
-  public String createValueExpression() {
+  public String createValueExpression(Function<KeyColumns, String> conditionFactory) {
     return "(SELECT %s FROM (SELECT %s FROM %s t WHERE %s) r)"
         .formatted(
             valueColumn == null
@@ -59,6 +60,6 @@ public record CachedTable(
                 : "coalesce(r." + Sql.quoteIdentifier(valueColumn) + ", '')::bytea",
             columnNames.isEmpty() ? "t.*" : Sql.joinIdentifiers("t.", columnNames),
             table.toSql(),
-            key.createCondition());
+            conditionFactory.apply(key));
   }
 }

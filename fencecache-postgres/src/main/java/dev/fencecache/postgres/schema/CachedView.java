@@ -6,6 +6,7 @@ import dev.fencecache.postgres.schema.ViewOptions.ReferenceOptions;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -50,8 +51,8 @@ public record CachedView(
 
   /** In this value, each reference is its key between two NUL bytes, which no text can contain. */
   @Override
-  public String createValueExpression() {
-    return ViewExpression.createValue(this);
+  public String createValueExpression(Function<KeyColumns, String> conditionFactory) {
+    return ViewExpression.createValue(this, conditionFactory);
   }
 
   /** Returns the references of the root row and of the embedded rows. */

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * How the keys with one prefix map to rows and values. It is stored as JSON, so the names of its
@@ -64,7 +65,12 @@ public sealed interface Definition permits CachedTable, CachedView {
   String describeName();
 
   /** Returns the SQL for the {@code bytea} value of {@code w.primary_key}; NULL if it is absent. */
-  String createValueExpression();
+  default String createValueExpression() {
+    return createValueExpression(KeyColumns::createCondition);
+  }
+
+  /** Like {@link #createValueExpression()}, with another condition on each table's key. */
+  String createValueExpression(Function<KeyColumns, String> conditionFactory);
 
   default String formatJson() {
     return MAPPER.valueToTree(this).toString();

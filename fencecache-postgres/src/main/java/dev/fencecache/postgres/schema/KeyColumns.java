@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The columns whose values follow the prefix in a key. Several are separated by colons, with {@code
@@ -26,7 +27,7 @@ public record KeyColumns(List<String> names, List<KeyType> types) {
         && IntStream.range(0, parts.length)
             .allMatch(
                 index -> {
-                  String decoded = parts[index].replace("%3A", ":").replace("%25", "%");
+                  String decoded = decodeText(parts[index]);
                   return decoded.replace("%", "%25").replace(":", "%3A").equals(parts[index])
                       && types.get(index).isCanonical(decoded);
                 });
@@ -49,14 +50,39 @@ public record KeyColumns(List<String> names, List<KeyType> types) {
         " AND ", index -> qualifier + quoteIdentifier(names.get(index)) + " IS NOT NULL");
   }
 
-  /** Returns the SQL list of the values that the canonical text {@code w.primary_key} denotes. */
+  /**
+   * Returns the SQL list of the values that the canonical text {@code w.primary_key} denotes. It is
+   * immutable, so a plan for one key locks only that key's partition.
+   */
   String createValueList() {
-    return joinParts(", ", index -> decodePart(index) + "::" + types.get(index).getSqlName());
+    return joinParts(", ", index -> types.get(index).createImmutableCast(decodePart(index)));
   }
 
   /** Returns the SQL condition that the row {@code t} has the key {@code w.primary_key}. */
   public String createCondition() {
-    return "(%s) = (%s)".formatted(Sql.joinIdentifiers("t.", names), createValueList());
+    return createCondition(this::decodePart);
+  }
+
+  /** Returns the SQL condition that the row {@code t} has the canonical {@code primaryKey}. */
+  public String createConstantCondition(@Nullable String primaryKey) {
+    return createCondition(
+        index ->
+            quoteLiteral(
+                primaryKey == null || types.size() == 1
+                    ? primaryKey
+                    : decodeText(primaryKey.split(":", -1)[index])));
+  }
+
+  private String createCondition(IntFunction<String> partFormatter) {
+    return "(%s) = (%s)"
+        .formatted(
+            Sql.joinIdentifiers("t.", names),
+            joinParts(
+                ", ", index -> partFormatter.apply(index) + "::" + types.get(index).getSqlName()));
+  }
+
+  private static String decodeText(String part) {
+    return part.replace("%3A", ":").replace("%25", "%");
   }
 
   private String encodePart(String qualifier, int index) {

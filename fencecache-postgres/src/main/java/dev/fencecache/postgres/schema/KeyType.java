@@ -57,6 +57,15 @@ public enum KeyType {
     };
   }
 
+  /** Returns an immutable expression for the value that the canonical {@code text} denotes. */
+  String createImmutableCast(String text) {
+    return switch (this) {
+      case BIGINT, TEXT, UUID -> text + "::" + getSqlName();
+      case DATE -> "fencecache.parse_date(" + text + ")";
+      case TIMESTAMPTZ -> "fencecache.parse_timestamp(" + text + ")";
+    };
+  }
+
   private static String createIsoText(String value) {
     return "pg_catalog.btrim(pg_catalog.concat(pg_catalog.to_json(" + value + ")), '\"')";
   }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Generates the SQL expression that reads a view's value. */
@@ -19,17 +20,17 @@ final class ViewExpression {
 
   private ViewExpression() {}
 
-  static String createValue(CachedView view) {
+  static String createValue(CachedView view, Function<KeyColumns, String> conditionFactory) {
     Selection selection = view.selection();
     List<String> columnNames = selection.columnNames();
     var query =
         new StringBuilder(
             "(SELECT %s FROM %s t, LATERAL (SELECT %s) r WHERE %s"
                 .formatted(
-                    createObject(view),
+                    createObject(view, conditionFactory),
                     view.table().toSql(),
                     columnNames == null ? "t.*" : Sql.joinIdentifiers("t.", columnNames),
-                    view.key().createCondition()));
+                    conditionFactory.apply(view.key())));
     selection.filters().forEach(filter -> query.append(" AND t.").append(filter.toSql()));
     if (!selection.sortKeys().isEmpty()) {
       query.append(
@@ -45,11 +46,14 @@ final class ViewExpression {
   }
 
   /** Returns the JSON object of the row {@code t}, whose selected columns are {@code r}. */
-  private static String createObject(CachedView view) {
+  private static String createObject(
+      CachedView view, Function<KeyColumns, String> conditionFactory) {
     var fields = new ArrayList<String>();
     view.references()
         .forEach(reference -> fields.add(createField(reference.name(), createKey(reference))));
-    view.embeds().forEach(embed -> fields.add(createField(embed.name(), createValue(embed))));
+    view.embeds()
+        .forEach(
+            embed -> fields.add(createField(embed.name(), createValue(embed, conditionFactory))));
     if (fields.isEmpty()) {
       return "convert_to(row_to_json(r.*)::text, 'UTF8')";
     }

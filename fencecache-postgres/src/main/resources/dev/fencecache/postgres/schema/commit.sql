@@ -160,8 +160,8 @@ END $$;
 
 -- Returns the indexes of the transactions for which a read would not now yield exactly the written
 -- bytes, or "no such row" for a delete. PostgreSQL prints a row's JSON in its own way.
-CREATE OR REPLACE FUNCTION fencecache.list_inexact_transactions(writes fencecache.api_write[])
-RETURNS integer[] LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION fencecache.list_inexact_transactions(
+  writes fencecache.api_write[], prunes_partitions boolean) RETURNS integer[] LANGUAGE plpgsql AS $$
 DECLARE
   cached fencecache.cached_table;
   part record;
@@ -169,18 +169,21 @@ DECLARE
 BEGIN
   FOR part IN
     SELECT key_prefix, w.value IS NOT NULL AND t.value_column IS NULL AS is_json,
+           CASE WHEN prunes_partitions THEN w.primary_key END AS primary_key,
            array_agg(DISTINCT w.transaction_index) AS indexes
-      FROM unnest(writes) w JOIN fencecache.cached_table t USING (key_prefix) GROUP BY 1, 2
+      FROM unnest(writes) w JOIN fencecache.cached_table t USING (key_prefix) GROUP BY 1, 2, 3
   LOOP
     IF NOT part.is_json THEN
       SELECT * INTO STRICT cached FROM fencecache.cached_table WHERE key_prefix = part.key_prefix;
       EXECUTE format(
-        'SELECT array_agg(DISTINCT w.transaction_index) FROM unnest($1) w
+        'SELECT array_agg(DISTINCT w.transaction_index) FROM %s
           WHERE CASE WHEN w.key_prefix = $2 THEN w.value IS DISTINCT FROM (
-                  SELECT coalesce(%s, ''''::bytea) FROM %I.%I t WHERE %s) END',
-        coalesce('t.' || quote_ident(cached.value_column), 'NULL'),
-        cached.schema_name, cached.table_name, fencecache.match_key(cached))
-      INTO part.indexes USING writes, cached.key_prefix;
+                  SELECT coalesce(%s, ''''::bytea) FROM %I.%I t%s WHERE %s) END',
+        CASE WHEN prunes_partitions THEN '(SELECT * FROM unnest($1) WHERE primary_key = $3) w'
+             ELSE 'unnest($1) w' END,
+        coalesce('t.' || quote_ident(cached.value_column), 'NULL'), cached.schema_name, cached.table_name,
+        CASE WHEN prunes_partitions THEN ', (SELECT $3) w (primary_key)' END, fencecache.match_key(cached))
+      INTO part.indexes USING writes, cached.key_prefix, part.primary_key;
     END IF;
     inexact_indexes := inexact_indexes || part.indexes;
   END LOOP;
@@ -235,6 +238,9 @@ DECLARE
   start_snapshot CONSTANT pg_snapshot := (SELECT pg_current_snapshot());
   start_micros CONSTANT bigint := fencecache.get_clock_version();
   has_permits CONSTANT boolean := EXISTS (SELECT FROM unnest(writes) WHERE permit_number <> -1);
+  -- A statement for one row locks only that row's partition.
+  prunes_partitions CONSTANT boolean := NOT is_shared AND cardinality(writes) < large_write_count
+    AND (cardinality(writes) = 1 OR current_setting('fencecache.was_blocked', true) IS NOT DISTINCT FROM 'true');
   end_micros bigint;
   exclusive_prefixes text[];
   is_ordered boolean := true;
@@ -261,6 +267,7 @@ BEGIN
   PERFORM fencecache.apply_role_settings();
   IF cardinality(writes) > 1 THEN
     SELECT * INTO exclusive_prefixes, is_ordered FROM fencecache.classify_prefixes(key_prefixes);
+    is_ordered := is_ordered OR prunes_partitions;
   END IF;
   IF is_shared AND exclusive_prefixes IS NOT NULL THEN
     RETURN QUERY
@@ -386,7 +393,7 @@ BEGIN
       RAISE SQLSTATE '40F01' USING MESSAGE = 'the attempt would overwrite a later write after its deadline';
     END IF;
   END IF;
-  inexact_indexes := fencecache.list_inexact_transactions(applied_writes);
+  inexact_indexes := fencecache.list_inexact_transactions(applied_writes, prunes_partitions);
   applied := fencecache.summarize_applied_writes(applied_writes, applied_ids);
 
   FOR index, outcome, write_ids, versions, detail IN

@@ -8,6 +8,13 @@ BEGIN
                        VARIADIC cached.key_columns), 2);
 END $$;
 
+-- The spelling of a key has one meaning, whatever DateStyle and TimeZone are.
+CREATE OR REPLACE FUNCTION fencecache.parse_date(key_part text) RETURNS date
+LANGUAGE plpgsql IMMUTABLE STRICT AS 'BEGIN RETURN key_part::pg_catalog.date; END';
+
+CREATE OR REPLACE FUNCTION fencecache.parse_timestamp(key_part text) RETURNS timestamptz
+LANGUAGE plpgsql IMMUTABLE STRICT AS 'BEGIN RETURN key_part::pg_catalog.timestamptz; END';
+
 -- Returns the SQL condition that the row t has the key w.primary_key.
 CREATE OR REPLACE FUNCTION fencecache.match_key(cached fencecache.cached_table) RETURNS text
 LANGUAGE sql STABLE AS $$
