@@ -84,19 +84,12 @@ groups:
         annotations:
           summary: "{{ $labels.node }} cannot write a snapshot, so its log keeps growing."
 
-      - alert: FenceCacheStandbyUnlisted
-        expr: fencecache_postgres_unlisted_standby > 0 and ignoring (name) fencecache_is_primary == 1
+      - alert: FenceCachePostgresProblem
+        expr: fencecache_postgres_problem > 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "Reads depend on the unlisted PostgreSQL standby {{ $labels.name }}."
-
-      - alert: FenceCacheStandbyExcluded
-        expr: fencecache_postgres_excluded_instances > 0
-        for: 10m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.node }} would not notice the promotion of an excluded PostgreSQL server."
+          summary: "{{ $labels.node }} reports the PostgreSQL problem {{ $labels.cause }}."
 
       - alert: FenceCacheInternalErrors
         expr: fencecache_internal_errors_total > (fencecache_internal_errors_total offset 10m or 0 * fencecache_ready)

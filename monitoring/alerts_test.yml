@@ -185,30 +185,18 @@ tests:
           - exp_labels: {severity: critical, node: primary-1}
             exp_annotations: {summary: "primary-1 cannot write a snapshot, so its log keeps growing."}
 
-  - name: StandbyUnlisted
+  - name: PostgresProblem
     interval: 10s
     input_series:
-      - {series: 'fencecache_postgres_unlisted_standby{node="primary-1",name="db3"}', values: 0x6 1x30}
-      - {series: 'fencecache_is_primary{node="primary-1"}', values: 1x37}
+      - {series: 'fencecache_postgres_problem{node="primary-1",cause="second_primary"}', values: 0x6 1x30}
+      - {series: 'fencecache_postgres_problem{node="primary-1",cause="unconfirmed"}', values: 0x37}
     alert_rule_test:
-      - {alertname: FenceCacheStandbyUnlisted, eval_time: 2m}
-      - alertname: FenceCacheStandbyUnlisted
+      - {alertname: FenceCachePostgresProblem, eval_time: 2m}
+      - alertname: FenceCachePostgresProblem
         eval_time: 3m
         exp_alerts:
-          - exp_labels: {severity: warning, node: primary-1, name: db3}
-            exp_annotations: {summary: "Reads depend on the unlisted PostgreSQL standby db3."}
-
-  - name: StandbyExcluded
-    interval: 10s
-    input_series:
-      - {series: 'fencecache_postgres_excluded_instances{node="primary-1"}', values: 0x30 1x90}
-    alert_rule_test:
-      - {alertname: FenceCacheStandbyExcluded, eval_time: 15m}
-      - alertname: FenceCacheStandbyExcluded
-        eval_time: 16m
-        exp_alerts:
-          - exp_labels: {severity: warning, node: primary-1}
-            exp_annotations: {summary: "primary-1 would not notice the promotion of an excluded PostgreSQL server."}
+          - exp_labels: {severity: warning, node: primary-1, cause: second_primary}
+            exp_annotations: {summary: "primary-1 reports the PostgreSQL problem second_primary."}
 
   - name: InternalErrors
     interval: 10s

@@ -3,8 +3,7 @@ import socket
 import subprocess
 import time
 
-import redis
-from harness import FENCECACHE, Cluster, Database, expect_failure
+from harness import FENCECACHE, Cluster, Database
 
 
 def wait_until_listening(port: int) -> None:
@@ -15,7 +14,6 @@ def wait_until_listening(port: int) -> None:
     raise TimeoutError(f"port={port} is closed")
 
 
-@expect_failure("a gateway outside the roster cannot tell the others of a new version")
 def test_restarted_gateway_reads_new_version_while_commits_are_blocked(database: Database, cluster: Cluster) -> None:
     database.run_sql("CREATE TABLE product (id int PRIMARY KEY, title text)")
     cluster.run_command("postgres", "install", "--url", database.url, "--table", "product")
@@ -30,10 +28,7 @@ def test_restarted_gateway_reads_new_version_while_commits_are_blocked(database:
             wait_until_listening(port)
             for row_id in range(10):
                 database.run_sql(f"SET synchronous_commit = local; INSERT INTO product VALUES ({row_id}, 'new')")
-                cluster.connect_gateway().get(f"product:{row_id}")
-        except redis.ResponseError as error:
-            assert "the gateway roster does not confirm" not in str(error)
-            raise
+                assert cluster.connect_gateway().get(f"product:{row_id}") is not None
         finally:
             database.run_sql("ALTER SYSTEM RESET synchronous_standby_names")
             database.run_sql("SELECT pg_reload_conf()")

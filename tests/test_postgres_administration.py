@@ -86,7 +86,7 @@ def test_version_of_empty_list_is_collected(database: Database, cluster: Cluster
     assert wait_until(lambda: not has_version("category:7"), 10)
 
 
-@expect_failure("the dump has the row and event triggers, but not their functions")
+@expect_failure("the dump has the triggers, but not their functions")
 def test_dump_without_schema_restores_in_one_transaction(database: Database, cluster: Cluster) -> None:
     database.run_sql("CREATE TABLE product (id int PRIMARY KEY)")
     database.run_sql("CREATE DATABASE copy")

@@ -1,19 +1,17 @@
-import contextlib
-import shutil
 import time
-from collections.abc import Iterator
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 import psycopg
 import pytest
 import redis
-from harness import Cluster, Database, expect_failure
+from harness import Cluster, Database, expect_failure, wait_until
 from harness.gateway import put_value
 from harness.endpoint import Endpoint
 
 TABLE_SQL = "CREATE TABLE product (id int PRIMARY KEY, title text); INSERT INTO product VALUES (1, 'Lamp')"
+CONFIRM_SQL = "SELECT fencecache.confirm_primary()"
 
 
 @pytest.fixture(name="copy")
@@ -50,9 +48,9 @@ def test_unconfirmed_server_refuses_commit_prepared(database: Database, copy: Da
     assert is_refused(copy, "COMMIT PREPARED 'edit'")
 
 
-@expect_failure("only the event trigger, which needs a superuser, can refuse DDL and guard new partitions")
+@expect_failure("DDL and the TRUNCATE of a partition fire no trigger of the cached table")
 @pytest.mark.parametrize("statement", ["ALTER TABLE product ALTER title TYPE text USING 'Desk'", "TRUNCATE product_1"])
-def test_unconfirmed_server_refuses_ddl_without_event_trigger(
+def test_unconfirmed_server_refuses_ddl(
         database: Database, copy: Database, cluster: Cluster, statement: str) -> None:
     database.run_sql("CREATE ROLE shop LOGIN; ALTER DATABASE postgres OWNER TO shop; SET ROLE shop;"
                      " CREATE TABLE product (id int PRIMARY KEY, title text) PARTITION BY LIST (id)")
@@ -66,24 +64,6 @@ def test_unconfirmed_server_refuses_ddl_without_event_trigger(
     assert is_refused(copy, statement)
 
 
-@expect_failure("the audit trigger fails under fencecache's search_path, so the partition gets no trigger")
-def test_unconfirmed_server_refuses_truncate_with_audit_trigger(
-    database: Database, copy: Database, cluster: Cluster
-) -> None:
-    database.run_sql("CREATE TABLE product (id int PRIMARY KEY) PARTITION BY LIST (id);"
-                     " CREATE TABLE ddl_log (tag text);"
-                     " CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql"
-                     " AS 'BEGIN INSERT INTO ddl_log VALUES (TG_TAG); END';"
-                     " CREATE EVENT TRIGGER log_ddl ON ddl_command_end EXECUTE FUNCTION log_ddl()")
-    cluster.run_command("postgres", "install", "--url", database.url, "--table", "product")
-    database.run_sql("CREATE TABLE product_1 PARTITION OF product FOR VALUES IN (1); INSERT INTO product VALUES (1)")
-    start_copy(database, copy, "--write-recovery-conf")
-    copy.run_program("pg_ctl", "promote")
-
-    assert is_refused(copy, "TRUNCATE product_1")
-
-
-@expect_failure("the dump has the event trigger")
 def test_ordinary_role_restores_dump_of_superuser_installation(database: Database, cluster: Cluster) -> None:
     install_table(database, cluster)
     database.run_sql("CREATE ROLE shop LOGIN")
@@ -93,8 +73,7 @@ def test_ordinary_role_restores_dump_of_superuser_installation(database: Databas
     result = database.run_program(
         "pg_restore", "--single-transaction", "--no-owner", "--username=shop", "--dbname=shop", "all.dump", check=False)
 
-    assert "fencecache_check_ddl" not in result.stderr
-    result.check_returncode()
+    assert result.returncode == 0, result.stderr
 
 
 @expect_failure("before the first round, the promoted standby looks like the restored dump")
@@ -120,23 +99,6 @@ def test_promoted_copy_from_before_installation_refuses_write(
     assert is_refused(copy, "UPDATE product SET title = 'Desk'")
 
 
-@expect_failure("no running server or origin has seen the exclusion")
-def test_excluded_standby_is_not_confirmed(database: Database, copy: Database, cluster: Cluster) -> None:
-    start_with_candidate(database, copy, cluster)
-    cluster.stop_nodes()
-    copy.stop_server()
-    cluster.run_command("postgres", "exclude", "replica-1")
-    database.stop_server()
-    try:
-        copy.start_server()
-        cluster.run_command("start", "replica-1")
-        copy.run_program("pg_ctl", "promote")
-
-        assert is_refused(copy, "UPDATE product SET title = 'Desk'")
-    finally:
-        database.start_server()
-
-
 @expect_failure("the origin at the old primary has never seen its successor")
 def test_endpoint_that_moves_for_one_origin_gives_no_stale_read(
         database: Database, copy: Database, endpoint: Endpoint, cluster: Cluster) -> None:
@@ -145,6 +107,7 @@ def test_endpoint_that_moves_for_one_origin_gives_no_stale_read(
     start_copy(database, copy, "--write-recovery-conf")
     cluster.run_command("stop", "primary-1")
     copy.run_program("pg_ctl", "promote")
+    copy.run_sql(CONFIRM_SQL)
     endpoint.target = copy
     retry_put(cluster, "product:1", '{"title": "Desk"}')
     cluster.run_command("stop", "primary-2")
@@ -156,39 +119,11 @@ def test_endpoint_that_moves_for_one_origin_gives_no_stale_read(
     assert b"Desk" in retry_command(cluster, "GET", "product:1")
 
 
-@expect_failure("the standby never connected, and the origin that acknowledged the commit is down")
-def test_endpoint_target_that_lacks_commit_is_not_confirmed(
-        database: Database, copy: Database, endpoint: Endpoint, cluster: Cluster) -> None:
-    install_table(database, cluster)
-    cluster.start_nodes("--postgres-url", endpoint.url, "--postgres-writer-endpoint")
-    cluster.run_command("stop", "primary-2")
-    copy_files(database, copy, "--write-recovery-conf")
-    retry_put(cluster, "product:1", '{"title": "Desk"}')
-    cluster.stop_nodes()
-    database.stop_server()
-    try:
-        copy.start_server()
-        copy.run_program("pg_ctl", "promote")
-        endpoint.target = copy
-        cluster.run_command("start", "primary-2")
-
-        assert is_refused(copy, "UPDATE product SET title = 'Chair' WHERE title = 'Lamp'")
-    finally:
-        database.start_server()
-
-
-@expect_failure("the candidate's origin was down during the commit, and the origin that acknowledged it is down")
-def test_rebuilt_candidate_that_lacks_commit_is_not_confirmed(
-        directory: Path, database: Database, copy: Database, cluster: Cluster) -> None:
-    start_with_candidate(database, copy, cluster)
-    cluster.run_command("stop", "replica-1")
-    backup = Database(directory / "backup")
-    copy_files(database, backup, "--write-recovery-conf")
-    retry_put(cluster, "product:1", '{"title": "Desk"}')
-    cluster.stop_nodes()
+def test_promoted_standby_that_lacks_commit_refuses_write(database: Database, copy: Database, cluster: Cluster) -> None:
+    start_with_standby(database, copy, cluster)
     copy.stop_server()
-    shutil.rmtree(copy.directory)
-    backup.directory.rename(copy.directory)
+    retry_put(cluster, "product:1", '{"title": "Desk"}')
+    cluster.stop_nodes()
     database.stop_server()
     try:
         copy.start_server()
@@ -200,44 +135,75 @@ def test_rebuilt_candidate_that_lacks_commit_is_not_confirmed(
         database.start_server()
 
 
-@expect_failure(
-    "the promoted server's origin cannot see the revert, or the servers' clocks put it before the confirmation")
-@pytest.mark.parametrize("is_clock_ahead", [False, True])
+@pytest.mark.parametrize("is_primary_running", [
+    True, pytest.param(False, marks=expect_failure("the only server that answers looks like the primary"))])
 def test_reverted_server_gives_no_stale_read(
-        database: Database, copy: Database, cluster: Cluster, is_clock_ahead: bool) -> None:
-    start_with_candidate(database, copy, cluster)
+        database: Database, copy: Database, cluster: Cluster, is_primary_running: bool) -> None:
+    start_with_standby(database, copy, cluster)
     cluster.stop_nodes()
     database.stop_server()
     copy.run_program("pg_ctl", "promote")
-    copy.run_sql("SELECT fencecache.confirm_primary()")
-    if is_clock_ahead:
-        copy.run_sql("UPDATE fencecache.history SET confirmation_micros = confirmation_micros + 3600000000")
+    copy.run_sql(CONFIRM_SQL)
     copy.stop_server()
     database.start_server()
-    cluster.run_command("postgres", "exclude", "replica-1")
-    for role in ["primary_group", "relay", "cache", "gateway"]:
-        for node in cluster.list_nodes(role):
-            cluster.run_command("start", node["id"])
+    cluster.run_command("up")
     retry_put(cluster, "product:1", '{"title": "Desk"}')
-    if not is_clock_ahead:
+    if not is_primary_running:
         database.stop_server()
     try:
         copy.start_server()
-        cluster.run_command("start", "replica-1")
         time.sleep(5)
 
-        with contextlib.suppress(redis.RedisError):
-            assert b"Desk" in retry_command(cluster, "GET", "product:1")
+        if is_primary_running:
+            wait_for_warning(cluster, "two PostgreSQL servers accept writes")
+            copy.stop_server()
+            wait_for_warning(cluster, "another PostgreSQL server has been promoted")
+            database.run_sql(CONFIRM_SQL)
+        assert b"Desk" in retry_command(cluster, "GET", "product:1")
     finally:
-        if not is_clock_ahead:
+        if not is_primary_running:
             database.start_server()
 
 
-def start_with_candidate(database: Database, copy: Database, cluster: Cluster) -> None:
+@expect_failure("the successor cannot know that it has every write of a round that it lacks")
+def test_token_survives_failover_that_loses_only_round(database: Database, copy: Database, cluster: Cluster) -> None:
+    start_with_standby(database, copy, cluster)
+    with psycopg.connect(database.url.removeprefix("jdbc:")) as round_blocker:
+        round_blocker.execute("SELECT fencecache.lock_log()")
+        database.run_sql("UPDATE product SET title = 'Desk'")
+        wait_until(lambda: ("Desk",) in copy.run_sql("SELECT title FROM product"), "the write's replication")
+        copy.stop_server()
+    token = retry_command(cluster, "DB.SYNC")
+    database.stop_server()
+    try:
+        copy.start_server()
+        copy.run_program("pg_ctl", "promote")
+        copy.run_sql(CONFIRM_SQL)
+        retry_put(cluster, "product:2", "{}")
+
+        try:
+            cluster.connect_gateway().execute_command("DB.GET", "product:1", "TOKEN", token)
+        except redis.ResponseError as error:
+            assert not str(error).startswith("HISTORYCHANGED")
+            raise
+    finally:
+        database.start_server()
+
+
+def start_with_standby(database: Database, copy: Database, cluster: Cluster) -> None:
     install_table(database, cluster)
     start_copy(database, copy, "--write-recovery-conf")
-    cluster.start_nodes("--postgres-url", database.url, "--postgres-replica-url", copy.url)
+    cluster.start_nodes(
+        "--postgres-url", database.url, "--postgres-replica-url", copy.url, "--asynchronous-standbys=accept_loss")
     retry_put(cluster, "product:2", "{}")
+
+
+def wait_for_warning(cluster: Cluster, text: str) -> None:
+    def has_warning() -> bool:
+        result = cluster.run_command("status", "--check", check=False)
+        return text in result.stdout + result.stderr
+
+    wait_until(has_warning, f"warning={text}")
 
 
 def retry_put(cluster: Cluster, key: str, value: str) -> None:
@@ -261,7 +227,7 @@ def retry_call(cluster: Cluster, call: Callable[[redis.Redis], Any]) -> Any:
 
 def install_table(database: Database, cluster: Cluster) -> None:
     database.run_sql(TABLE_SQL)
-    cluster.run_command("postgres", "install", "--url", database.url, "--table", "product")
+    cluster.run_command("postgres", "install", "--url", database.url, "--table", "product", "--failover=manual")
 
 
 def copy_files(database: Database, copy: Database, *options: str) -> None:

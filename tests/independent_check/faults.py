@@ -74,7 +74,7 @@ class FaultInjector:
             }
         return phases | {
             "crash_standby": lambda: postgres.restart_server("standby", "immediate"),
-            "exclude_standby": lambda: self.exclude_standby(postgres),
+            "lose_standby": lambda: self.lose_standby(postgres),
             "restart_postgres": lambda: postgres.restart_server("primary", "fast"),
             "crash_postgres": lambda: self.crash_postgres(postgres),
             "promote_standby": lambda: self.promote_standby(postgres),
@@ -192,17 +192,17 @@ class FaultInjector:
             time.sleep(FAULT_DURATION_S + 3)
 
     def promote_standby(self, postgres: Postgres) -> None:
-        def promote_and_exclude() -> HistoryChange:
+        def promote_and_confirm() -> HistoryChange:
             change = postgres.promote_standby()
-            self.exclude_delayed_standby()
+            wait_until(
+                lambda: not any(self.cluster.read_metric(node_id, "is_primary") for node_id in self.members),
+                "the origins to see the promotion",
+            )
+            postgres.confirm_standby()
             return change
 
         with self.require_kept_caches():
-            self.change_history(promote_and_exclude)
-
-    def exclude_delayed_standby(self) -> None:
-        """Commits wait for a candidate that is down or follows the old primary."""
-        self.cluster.run_command("postgres", "exclude", "replica-2")
+            self.change_history(promote_and_confirm)
 
     def restore_backup(self) -> HistoryChange:
         path = self.cluster.directory / "store.backup"
@@ -373,33 +373,37 @@ class FaultInjector:
             postgres.run_sql(postgres.primary, sql, "shop")
             time.sleep(2)
 
-    def exclude_standby(self, postgres: Postgres) -> None:
-        """Loses a standby's host, and then applies the documented remedy."""
+    def lose_standby(self, postgres: Postgres) -> None:
+        """Loses a standby's host. No operator acts, and reads and commits must go on."""
         self.cluster.send_signal("replica-2", signal.SIGKILL)
         postgres.stop_server("delayed_standby", "immediate")
-        directory = postgres.directory / "delayed_standby"
-        unreachable_directory = directory.rename(directory.with_suffix(".unreachable"))
         time.sleep(FAULT_DURATION_S)
-        self.exclude_delayed_standby()
-        time.sleep(2)
-        unreachable_directory.rename(directory)
+        first_index = len(self.record.calls)
+        wait_until(
+            lambda: {bool(call.writes) for call in self.record.calls[first_index:]
+                     if call.end and not call.error and call.interface != "sql"} == {True, False},
+            "a read and a commit without the standby",
+        )
         postgres.start_server("delayed_standby")
         self.cluster.run_command("start", "replica-2")
 
     def promote_and_stop_standby(self, postgres: Postgres) -> None:
-        """No origin sees the promoted server run until it restarts. The old primary never stops."""
+        """No origin sees the promotion, so the old primary serves until the operator stops it."""
         retained_before, lost_after = postgres.disconnect_standby()
         with self.keep_paused(self.origins):
-            self.record.history_changes.append(postgres.run_promotion(retained_before, lost_after))
-            # Its origin would do this if only the others were paused.
-            postgres.run_sql("standby", "SELECT fencecache.confirm_primary()")
+            postgres.run_sql("standby", "SELECT pg_promote()")
             postgres.stop_server("standby", "immediate")
         time.sleep(FAULT_DURATION_S + 3)
         # A new origin process has no memory of the standby's last answer.
         self.kill_processes(self.members)
         time.sleep(FAULT_DURATION_S)
+        postgres.stop_server("primary", "immediate")
+        stopped_at = time.monotonic()
+        self.record.history_changes.append(
+            HistoryChange(stopped_at, stopped_at, retained_before, lost_after, is_promotion=True))
         postgres.start_server("standby")
-        self.exclude_delayed_standby()
+        postgres.primary = "standby"
+        postgres.confirm_standby()
         time.sleep(FAULT_DURATION_S)
 
     def change_history(self, cause_change: Callable[[], HistoryChange]) -> None:

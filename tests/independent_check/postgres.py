@@ -23,6 +23,7 @@ INSTALL_OPTIONS = [
 ]
 VIEW_OPTIONS = [f"--views={PACKAGE_DIRECTORY / 'views.json'}"]
 APPLY_DELAYS = {"standby": "0", "delayed_standby": "8s"}
+SYNCHRONOUS_STANDBYS = {"primary": "standby", "standby": "delayed_standby"}
 
 
 class Postgres:
@@ -57,6 +58,9 @@ class Postgres:
     def start_server(self, name: str) -> None:
         options = f"-p {self.ports[name]} -h {HOST} -k ''"
         options += f" -c recovery_min_apply_delay={APPLY_DELAYS.get(name, 0)} -c wal_keep_size=1GB"
+        # Only the commits through fencecache wait for the standby.
+        options += f" -c cluster_name={name} -c synchronous_commit=local"
+        options += f" -c synchronous_standby_names={SYNCHRONOUS_STANDBYS.get(name, '')}"
         self.run_program("pg_ctl", "start", "-D", name, "-l", f"{name}.log", "-o", options)
 
     def start_servers(self, cluster: Cluster) -> list[str]:
@@ -103,6 +107,8 @@ class Postgres:
 
     def run_install(self, cluster: Cluster, *options: str) -> None:
         command = [cluster.get_program(), "postgres", "install", *options]
+        if b"--failover" in subprocess.check_output([*command, "--help"]):
+            command.append("--failover=manual")
         subprocess.run([*command, "--url", self.format_url(self.primary)], check=True)
 
     def stop_servers(self) -> None:
@@ -123,6 +129,12 @@ class Postgres:
         retained_before, lost_after = self.disconnect_standby()
         time.sleep(2)
         return self.run_promotion(retained_before, lost_after)
+
+    def confirm_standby(self) -> None:
+        """Confirms the promoted standby, and gives it a synchronous standby of its own."""
+        self.run_sql("standby", "SELECT fencecache.confirm_primary()")
+        self.delete_server("delayed_standby")
+        self.create_standby("delayed_standby")
 
     def disconnect_standby(self) -> tuple[float, float]:
         """Returns `retained_before` and `lost_after` for the standby's promotion."""

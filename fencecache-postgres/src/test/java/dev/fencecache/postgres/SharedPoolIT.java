@@ -32,7 +32,7 @@ class SharedPoolIT extends PostgresFixture {
 
   @Test
   void answersProbesWhileApplicationFillsPool() throws Exception {
-    startWithReservations();
+    startWithReservation();
     runSql("CREATE TABLE seller ()");
     beginTransaction("LOCK seller");
     var sessions = new ArrayList<Connection>();
@@ -48,7 +48,7 @@ class SharedPoolIT extends PostgresFixture {
     TestOrigin.waitUntil(
         () ->
             queryLong(connection, "SELECT count(*) FROM pg_locks WHERE NOT granted")
-                >= TestPooler.POOL_SIZE - 2);
+                >= TestPooler.POOL_SIZE - 1);
     runProbes();
 
     runSql("DELETE FROM product WHERE id = 1");
@@ -57,7 +57,7 @@ class SharedPoolIT extends PostgresFixture {
 
   @Test
   void leavesPreviousDatabaseWhileSessionWaitsForLock() throws Exception {
-    startWithReservations();
+    startWithReservation();
     runSql("CREATE TABLE seller ()");
     beginTransaction("LOCK seller");
     startBlockedQuery(url.openConnection(Duration.ZERO));
@@ -73,7 +73,7 @@ class SharedPoolIT extends PostgresFixture {
 
   @Test
   void letsPoolerPause() throws Exception {
-    startWithReservations();
+    startWithReservation();
     runProbes();
 
     assertThat(CompletableFuture.runAsync(() -> pooler.runCommand("PAUSE")))
@@ -96,9 +96,9 @@ class SharedPoolIT extends PostgresFixture {
     }
   }
 
-  private void startWithReservations() throws Exception {
+  private void startWithReservation() throws Exception {
     installAndStart(TestPooler.POOL_SIZE);
-    TestOrigin.waitUntil(() -> origin.canProbe() && countReservations() == 2);
+    TestOrigin.waitUntil(() -> origin.canProbe() && countReservations() == 1);
   }
 
   /** A reservation ends with the statement that sets its timeout. */
@@ -108,7 +108,7 @@ class SharedPoolIT extends PostgresFixture {
         "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction' AND query ~ '10s'");
   }
 
-  /** Each probe follows the expiry of the previous one's evidence. */
+  /** The probes span several renewals of the reservation, and a timeout of the origin's polls. */
   private void runProbes() throws InterruptedException {
     for (int probeCount = 0; probeCount < 3; probeCount++) {
       Thread.sleep(Duration.ofMillis(600));

@@ -166,10 +166,10 @@ class SynchronousCommitIT extends PostgresFixture {
     CompletableFuture<Receipt> commit = startCommitWithoutStandby();
     waitForNewWaiter(commit, 0);
 
-    runSql("SET synchronous_commit = local; UPDATE product SET price = 21 WHERE id = 2");
+    runSql("SET synchronous_commit = local; DELETE FROM product WHERE id = 2");
 
     assertThat(origin.canProbe()).isTrue();
-    assertThat(origin.readText("product:2")).contains("21");
+    assertThat(origin.readText("product:2")).isNull();
     assertThat(origin.commit(createWrite("__fencecache:gateways", "roster"))).isNotNull();
     assertThat(origin.readText("product:1")).contains("10");
     assertThat(commit).isNotDone();

@@ -8,6 +8,7 @@ import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.postgres.failover.FailoverMode;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.local.LocalServer;
@@ -172,6 +173,22 @@ class UpgradeIT extends PostgresFixture {
     runSql(update);
     assertThat(origin.listInvalidations(upgraded))
         .containsExactlyInAnyOrder("product:1", "price:1");
+  }
+
+  @Test
+  void dropsEventTriggersAndExclusionsOfFormat4() throws Exception {
+    installOldFormat(4);
+    runSql("UPDATE fencecache.history SET promotable_ids = '{primary-1,replica-1}'");
+    runSql("INSERT INTO fencecache.reserved_row VALUES ('excluded/replica-1', ''), ('a', '')");
+    assertThat(queryLong(connection, "SELECT count(*) FROM pg_event_trigger")).isEqualTo(2);
+    assertThatThrownBy(() -> FailoverMode.requireChoice(connection))
+        .hasMessageContaining("--failover");
+
+    installTables();
+
+    assertThat(queryLong(connection, "SELECT count(*) FROM pg_event_trigger")).isZero();
+    assertThat(queryLong(connection, "SELECT count(*) FROM fencecache.reserved_row")).isOne();
+    assertThat(canCommit(startPrimaryOrigin())).isTrue();
   }
 
   @Test

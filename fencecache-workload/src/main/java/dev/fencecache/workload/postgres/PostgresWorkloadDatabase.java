@@ -8,6 +8,7 @@ import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.postgres.local.LocalServer;
 import dev.fencecache.workload.database.DatabaseClient;
 import dev.fencecache.workload.database.WorkloadDatabase;
+import dev.fencecache.workload.format.Fault;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.process.ManagedProcess;
 import dev.fencecache.workload.traffic.Table;
@@ -44,6 +45,9 @@ public final class PostgresWorkloadDatabase implements WorkloadDatabase {
         }
       }
       group.startStandbys();
+      if (workload.hasFault(Fault.Kind.PROMOTE)) {
+        group.requireAllStandbys();
+      }
       LocalCluster cluster = group.createCluster(dataDirectory, topology, settings);
       deployment = cluster.getDeployment();
       SqlWriter.redirectWriters(deployment, primary.getUrl());

@@ -96,6 +96,12 @@ public final class ServerGroup implements AutoCloseable {
     servers.forEach(server -> server.runProgram("initdb", "--sync-only"));
   }
 
+  /** Makes commits through fencecache, but not plain SQL, survive any standby's promotion. */
+  void requireAllStandbys() {
+    servers.getFirst().changeSetting("synchronous_commit", "local");
+    servers.getFirst().changeSetting("synchronous_standby_names", (servers.size() - 1) + " (*)");
+  }
+
   /** The {@code promote} fault leaves the old primary running, and so needs an operator. */
   static FailoverMode selectFailoverMode(Workload workload) {
     return workload.hasFault(Fault.Kind.PROMOTE) ? FailoverMode.MANUAL : FailoverMode.FENCED;
