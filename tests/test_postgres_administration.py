@@ -69,7 +69,8 @@ def test_version_of_empty_list_is_collected(database: Database, cluster: Cluster
     def has_version(key: str) -> bool:
         return (key,) in database.run_sql("SELECT key FROM fencecache.write_summary")
 
-    database.run_sql("CREATE TABLE product (id int PRIMARY KEY, category_id int); CREATE INDEX ON product (category_id)")
+    database.run_sql(
+        "CREATE TABLE product (id int PRIMARY KEY, category_id int); CREATE INDEX ON product (category_id)")
     views_file = directory / "views.json"
     views_file.write_text(json.dumps({"views": {
         "page": {"table": "product"}, "category": {"table": "product", "key": ["category_id"], "list": True}}}))
@@ -108,7 +109,8 @@ def test_restore_in_one_transaction_has_no_deadlock(database: Database, cluster:
     success_count = 0
     for _ in range(100):
         result = database.run_program(
-            "pg_restore", "--clean", "--if-exists", "--single-transaction", "--dbname=postgres", "shop.dump", check=False)
+            "pg_restore", "--clean", "--if-exists", "--single-transaction", "--dbname=postgres", "shop.dump",
+            check=False)
         assert "deadlock detected" not in result.stderr
         success_count += result.returncode == 0
         time.sleep(0.2)
