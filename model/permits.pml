@@ -1,7 +1,7 @@
 /*
  * Ordered permits (P1).
  *
- * Properties: a committed edit reverts no later one, commits once, and writes all of its keys. A
+ * Properties: a committed edit reverts no later one on any of its keys, and commits once. A
  * cancelled or superseded edit never commits. A permit that was drawn after the last collection
  * does not expire.
  *

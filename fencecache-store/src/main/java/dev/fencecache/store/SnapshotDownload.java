@@ -27,8 +27,8 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a snapshot from the running leader. For a backup it omits the member list, whose addresses
- * would redirect the cluster that the backup is restored to. Blocks its one calling thread.
+ * Reads a snapshot from the running leader. It omits the member list, whose addresses would
+ * redirect the cluster that the backup is restored to. Blocks its one calling thread.
  */
 public final class SnapshotDownload implements BlockSource, AutoCloseable {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
@@ -72,7 +72,7 @@ public final class SnapshotDownload implements BlockSource, AutoCloseable {
   @Override
   public byte @Nullable [] readBlock(long writtenBytes) throws IOException, InterruptedException {
     while (!endRead) {
-      byte[] original = fetchBlock(/* includeRequestIds= */ true);
+      byte[] original = fetchBlock();
       if (blockCount == 1) {
         return original;
       }
@@ -84,29 +84,17 @@ public final class SnapshotDownload implements BlockSource, AutoCloseable {
     return null;
   }
 
-  /** Makes the leader take the snapshot for {@link #computeRowDigest}. */
-  public void openSnapshot() throws IOException, InterruptedException {
-    fetchBlock(/* includeRequestIds= */ false);
-  }
-
-  /** Reads the opened snapshot, and returns the digest of its rows, the member list included. */
-  public long computeRowDigest() throws IOException, InterruptedException {
-    long digest = 0;
-    while (!endRead) {
-      digest += SnapshotBlocks.computeRowDigest(fetchBlock(/* includeRequestIds= */ false));
-    }
-    return digest;
-  }
-
   @Override
   public void close() {
     var _ = connection.thenAcceptAsync(Connection::close, context::execute);
   }
 
-  private byte[] fetchBlock(boolean includeRequestIds) throws IOException, InterruptedException {
+  private byte[] fetchBlock() throws IOException, InterruptedException {
     BlockReply reply =
         callMember(
-            callId -> new BlockRequest(callId, transferId, blockCount, true, includeRequestIds),
+            callId ->
+                new BlockRequest(
+                    callId, transferId, blockCount, true, /* includeRequestIds= */ true),
             BlockReply.class);
     transferId = reply.transferId();
     endRead = blockCount++ > 0 && SnapshotBlocks.isLastBlock(reply.block());

@@ -32,18 +32,10 @@ public final class StoreCodec {
 
   private static void registerRaftTypes(MessageCodec codec) {
     codec.registerType(
-        FIRST_DATABASE_TYPE_ID + 7,
-        RaftMessage.Format3Support.class,
-        (out, message) -> {},
-        in -> new RaftMessage.Format3Support());
-    codec.registerType(
         FIRST_DATABASE_TYPE_ID,
         RaftMessage.Heartbeat.class,
         (out, message) -> out.writeLong(message.processId()).writeLong(message.spareDiskBytes()),
-        in ->
-            new RaftMessage.Heartbeat(
-                readProcessId(in),
-                in.readAppended(WireReader::readLong, RaftMessage.UNKNOWN_SPARE_BYTES)));
+        in -> new RaftMessage.Heartbeat(in.readLong(), in.readLong()));
     codec.registerType(
         FIRST_DATABASE_TYPE_ID + 1,
         RaftMessage.Request.class,
@@ -59,16 +51,12 @@ public final class StoreCodec {
                 in.readEnum(Procedure.values()),
                 in.readBytes(MAX_MESSAGE_BYTES),
                 in.readList(MAX_MESSAGE_BYTES, reader -> reader.readBytes(MAX_MESSAGE_BYTES)),
-                readProcessId(in)));
+                in.readLong()));
     codec.registerType(
         FIRST_DATABASE_TYPE_ID + 2,
         RaftMessage.Reply.class,
         (out, message) -> out.writeVarLong(message.callId()).writeBytes(message.payload()),
         in -> new RaftMessage.Reply(in.readVarLong(), in.readBytes(MAX_MESSAGE_BYTES)));
-  }
-
-  private static long readProcessId(WireReader in) {
-    return in.readAppended(WireReader::readLong, RaftMessage.NO_PROCESS_ID);
   }
 
   private static void registerReplicationTypes(MessageCodec codec) {

@@ -13,9 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +32,7 @@ final class LogVerifier {
 
   /** Ratis writes comments and then the sorted properties, with no checksum. */
   private static final Pattern TERM_FILE =
-      Pattern.compile("(?:#[^\\r\\n]*\\r?\\n)*term=(\\d{1,18})\\r?\\nvotedFor=([\\w.-]*)\\r?\\n");
+      Pattern.compile("(?:#[^\\r\\n]*\\r?\\n)*term=\\d{1,18}\\r?\\nvotedFor=[\\w.-]*\\r?\\n");
 
   /** These have no checksum either, and only repeat the configured member ids. */
   private static final List<String> MEMBER_LIST_FILES =
@@ -114,15 +112,6 @@ final class LogVerifier {
       Files.delete(segment.path());
       StoreDirectory.syncPath(logDirectory);
     }
-  }
-
-  /** Returns the saved vote by its term, or an empty map if there is none. */
-  static Map<Long, String> readVote(Path logDirectory) throws IOException {
-    Path file = logDirectory.resolve(TERM_FILE_NAME);
-    Matcher matcher = TERM_FILE.matcher(Files.exists(file) ? readTermFile(file) : "");
-    return matcher.matches() && !matcher.group(2).isEmpty()
-        ? Map.of(Long.parseLong(matcher.group(1)), matcher.group(2))
-        : Map.of();
   }
 
   private static OptionalLong readTerm(LogSegment segment) throws IOException {

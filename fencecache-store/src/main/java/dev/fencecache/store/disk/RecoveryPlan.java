@@ -1,14 +1,11 @@
 package dev.fencecache.store.disk;
 
 import dev.fencecache.store.disk.LogVerifier.VerifiedSegment;
-import dev.fencecache.store.state.AppliedEntry;
 import dev.fencecache.store.state.LogEntry;
 import dev.fencecache.store.state.StoreState;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The snapshot and the log segments from which a starting member rebuilds its state, without
  * waiting for a leader. Ratis applies the rest. It would read these segments slowly, and keep all
- * of them in the heap until the log's next segment begins.
+ * of them in the heap until the log's next segment begins. Not thread-safe.
  */
 public final class RecoveryPlan {
   /**
@@ -29,14 +26,15 @@ public final class RecoveryPlan {
   /** Allows for the framing of the entries. */
   private static final long MIN_TAIL_BYTES = MAX_UNCOMMITTED_BYTES * 9 / 8;
 
-  /** Supplies the digests that followers have computed of this member's rows. Can block. */
-  public interface RowDigestSource {
-    Set<Long> fetchRowDigests() throws InterruptedException;
+  /** Receives the entries of a segment. */
+  public interface EntryHandler {
+    void handleEntry(long term, long index, LogEntry entry);
   }
 
   private final @Nullable SnapshotFile snapshot;
   private final List<VerifiedSegment> segments;
   private final List<VerifiedSegment> committedSegments;
+  private final SegmentReader reader = new SegmentReader();
 
   /** Plans to replay every segment that is certainly committed. */
   RecoveryPlan(@Nullable SnapshotFile snapshot, List<VerifiedSegment> segments) {
@@ -45,7 +43,7 @@ public final class RecoveryPlan {
     this.committedSegments = segments.subList(0, countCommittedSegments(segments));
   }
 
-  static int countCommittedSegments(List<VerifiedSegment> segments) {
+  private static int countCommittedSegments(List<VerifiedSegment> segments) {
     int segmentCount = segments.size();
     for (long byteCount = 0; segmentCount > 0 && byteCount < MIN_TAIL_BYTES; ) {
       byteCount += segments.get(--segmentCount).byteCount();
@@ -53,22 +51,18 @@ public final class RecoveryPlan {
     return segmentCount;
   }
 
-  /**
-   * Returns this plan, or a new one after {@link ShiftedStateRecovery} has replaced the snapshot in
-   * {@code directory}.
-   */
-  public RecoveryPlan recoverShiftedState(
-      StoreDirectory directory, RowDigestSource digestSource, LongConsumer memoryListener)
-      throws IOException, InterruptedException {
-    if (snapshot == null || committedSegments.isEmpty()) {
-      return this;
-    }
-    var recovery = new ShiftedStateRecovery(snapshot, segments, memoryListener);
-    if (!recovery.isShifted(digestSource)) {
-      return this;
-    }
-    recovery.saveShiftedState(directory);
-    return directory.planRecovery();
+  public @Nullable SnapshotFile getSnapshot() {
+    return snapshot;
+  }
+
+  /** Returns the number of segments that have entries after the snapshot. */
+  public int getSegmentCount() {
+    return segments.size();
+  }
+
+  /** Returns whether a start with the first {@code segmentCount} segments replays any of them. */
+  public boolean isLongLog(int segmentCount) {
+    return countCommittedSegments(segments.subList(0, segmentCount)) > 0;
   }
 
   /** Returns the index of the last entry that {@link #loadState} replays, if any. */
@@ -87,37 +81,35 @@ public final class RecoveryPlan {
    */
   public StoreState loadState(LongConsumer memoryListener) throws IOException {
     StoreState state = snapshot == null ? new StoreState() : snapshot.readState(memoryListener);
-    replaySegments(state, committedSegments, memoryListener, _ -> {});
+    for (int segmentIndex = 0; segmentIndex < committedSegments.size(); segmentIndex++) {
+      readSegment(
+          segmentIndex,
+          (_, index, entry) -> {
+            // The first segment can start before the snapshot's index.
+            if (snapshot == null || index > snapshot.index()) {
+              state.advanceLogIndex(index);
+              state.applyEntry(entry, _ -> {});
+            }
+          });
+      memoryListener.accept(state.estimateMemoryBytes());
+    }
     return state;
   }
 
-  static LogEntry decodeEntry(LogEntryProto entry) {
-    return new LogEntry(entry.getStateMachineLogEntry().getLogData().toByteArray());
-  }
-
-  /** Applies the entries of {@code segments} that follow the log index of {@code state}. */
-  static void replaySegments(
-      StoreState state,
-      List<VerifiedSegment> segments,
-      LongConsumer memoryListener,
-      Consumer<AppliedEntry> entryListener)
-      throws IOException {
-    long snapshotIndex = state.getLogIndex();
-    var reader = new SegmentReader();
-    for (VerifiedSegment segment : segments) {
-      reader.openSegment(segment.path(), segment.byteCount());
-      while (reader.advanceEntry()) {
-        LogEntryProto entry = reader.parseEntry();
-        // The first segment can start before the snapshot's index.
-        if (entry.hasStateMachineLogEntry() && entry.getIndex() > snapshotIndex) {
-          state.beginEntry(entry.getTerm(), entry.getIndex());
-          entryListener.accept(state.applyEntry(decodeEntry(entry), outcome -> {}));
-        }
+  /** Passes the entries of one segment to {@code handler}, and returns its last log index. */
+  public long readSegment(int segmentIndex, EntryHandler handler) throws IOException {
+    VerifiedSegment segment = segments.get(segmentIndex);
+    reader.openSegment(segment.path(), segment.byteCount());
+    while (reader.advanceEntry()) {
+      LogEntryProto entry = reader.parseEntry();
+      if (entry.hasStateMachineLogEntry()) {
+        byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
+        handler.handleEntry(entry.getTerm(), entry.getIndex(), new LogEntry(bytes));
       }
-      if (reader.getOffset() != segment.byteCount()) {
-        throw new DamagedDataException(segment.path(), "it changed after its verification");
-      }
-      memoryListener.accept(state.estimateMemoryBytes());
     }
+    if (reader.getOffset() != segment.byteCount()) {
+      throw new DamagedDataException(segment.path(), "it changed after its verification");
+    }
+    return segment.endIndex();
   }
 }

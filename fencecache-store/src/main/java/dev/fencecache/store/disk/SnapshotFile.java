@@ -68,7 +68,7 @@ public record SnapshotFile(Path path, long term, long index, IoMode ioMode) {
     }
   }
 
-  int readFormatVersion() throws IOException {
+  public int readFormatVersion() throws IOException {
     try (var reader = new FrameReader(path, ioMode)) {
       return SnapshotBlocks.getFormatVersion(readHeader(reader));
     }

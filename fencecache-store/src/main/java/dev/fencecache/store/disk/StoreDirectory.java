@@ -24,7 +24,6 @@ import org.apache.ratis.util.FileUtils;
  * snapshot.partial            a snapshot being written
  * snapshot.retired            a snapshot being deleted
  * raft/GROUP_ID/starts        the recorded starts of the members
- * raft/GROUP_ID/upgrade       what the member knows about the leaders of an earlier release
  * raft/GROUP_ID/current/      log segments, term and vote
  * raft/GROUP_ID/sm/           the latest snapshot
  * raft/GROUP_ID/tmp/          a snapshot being received

@@ -23,7 +23,6 @@ import dev.fencecache.store.instance.StoreSettings;
 import dev.fencecache.store.replication.ReplicationMessage;
 import dev.fencecache.store.replication.ReplicationSource;
 import dev.fencecache.store.state.AppliedEntry;
-import dev.fencecache.store.state.ConflictLog;
 import dev.fencecache.store.state.LogEntry;
 import dev.fencecache.store.state.StoreState;
 import dev.fencecache.store.state.StoreState.Duplicate;
@@ -129,7 +128,14 @@ public final class GroupMember extends StoreInstance {
 
   @Override
   public boolean canOrderCommits() {
-    return getStoreState().hasFormat3();
+    return true;
+  }
+
+  /**
+   * Returns whether the state is new, or from files of format 1 or 2 that have not been upgraded.
+   */
+  public boolean isBeforeUpgrade() {
+    return !getStoreState().hasFormat3();
   }
 
   /** Returns a handler that serves replicas and passes all other messages to {@code next}. */
@@ -239,14 +245,10 @@ public final class GroupMember extends StoreInstance {
   }
 
   /** Applies the committed entry at {@code logIndex}, and returns the new state. */
-  public StoreState applyIndexedEntry(long term, long logIndex, LogEntry entry) {
-    getStoreState().beginEntry(term, logIndex);
+  public StoreState applyIndexedEntry(long logIndex, LogEntry entry) {
+    getStoreState().advanceLogIndex(logIndex);
     applyEntry(entry);
     return getStoreState();
-  }
-
-  public ConflictLog getConflictLog() {
-    return getStoreState().getConflictLog();
   }
 
   /** Applies the next committed entry, and answers its callers if this process proposed it. */

@@ -98,9 +98,7 @@ final class GuardedProtocol {
           GET_STATE_REPORT,
           REPORT_DIVERGENCE,
           RECORD_STOP,
-          CLAIM_STOP_RECORD,
-          GET_STATE_EVIDENCE,
-          GET_UPGRADE_RECORD ->
+          CLAIM_STOP_RECORD ->
           throw new IllegalArgumentException(
               "Ratis does not serve procedure=" + request.procedure());
       case START_ELECTION ->

@@ -5,8 +5,8 @@ import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.store.disk.DamagedDataException;
 import dev.fencecache.store.disk.RecoveryPlan;
 import dev.fencecache.store.disk.StoreDirectory;
-import dev.fencecache.store.disk.UpgradeRecordFile;
 import dev.fencecache.store.group.GroupMember;
+import dev.fencecache.store.migration.ShiftedStateRecovery;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -64,7 +64,6 @@ final class MemberRun implements Closeable {
   private final DelayMonitor delayMonitor = new DelayMonitor();
   private final DirectoryGuard directoryGuard;
   private final StopRecords stopRecords;
-  private final UpgradeRecordFile upgradeFile;
   private final StateVerifier verifier;
   private final AppendForwarder forwarder;
   private final RaftRequestHandler requestHandler;
@@ -86,10 +85,7 @@ final class MemberRun implements Closeable {
         new DirectoryGuard(
             context.getNodeId(), services.memberIds, peers, directory, this::handlePeerStart);
     stopRecords = new StopRecords(peers, directory);
-    upgradeFile = new UpgradeRecordFile(directory);
-    verifier =
-        new StateVerifier(
-            context, peers, member, upgradeFile, () -> tasks.startTask(this::rewriteFiles));
+    verifier = new StateVerifier(context, peers, member, () -> tasks.startTask(this::rewriteFiles));
     forwarder = new AppendForwarder(context, peers);
     requestHandler =
         new RaftRequestHandler(
@@ -250,7 +246,6 @@ final class MemberRun implements Closeable {
   private RatisMember recoverMember() throws IOException, InterruptedException {
     try {
       directoryGuard.loadStartRecord();
-      upgradeFile.loadRecord();
       return startRatis();
     } catch (DamagedDataException e) {
       stopRecordClaimed = false;
@@ -258,7 +253,6 @@ final class MemberRun implements Closeable {
       LOG.error("{}. Waiting until both other members report data of their own", e.getMessage());
       context.getMetrics().getCounter("raft_damaged_files_total").increment();
       directoryGuard.clearStartRecord();
-      upgradeFile.clearRecord();
       peers.waitForStatuses(status -> !status.lastEntry().equals(MemberStatus.NO_ENTRY));
       discardData();
       return startRatis();
@@ -267,17 +261,12 @@ final class MemberRun implements Closeable {
 
   private void discardData() throws IOException {
     directoryGuard.clearStartRecord();
-    upgradeFile.clearRecord();
     LOG.warn("Moved the data to {}; refilling from the leader", directory.moveDamagedData());
   }
 
   /** Loads the state on another thread while the other members answer and Ratis indexes the log. */
   private RatisMember startRatis() throws IOException, InterruptedException {
-    RecoveryPlan plan =
-        directory
-            .planRecovery()
-            .recoverShiftedState(
-                directory, verifier.getElection()::fetchRowDigests, member::setLoadingBytes);
+    RecoveryPlan plan = ShiftedStateRecovery.planRecovery(directory, member::setLoadingBytes);
     var state = new FutureTask<>(() -> plan.loadState(member::setLoadingBytes));
     tasks.startTask(state::run);
     stopRecordClaimed = stopRecords.tryClaimRecord();

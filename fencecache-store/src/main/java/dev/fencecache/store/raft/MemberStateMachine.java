@@ -131,8 +131,7 @@ final class MemberStateMachine extends BaseStateMachine {
             && division.getInfo().getCurrentTerm() == proto.getTerm();
     runOnEventLoop(
         () -> {
-          verifier.recordDigest(
-              member.applyIndexedEntry(proto.getTerm(), proto.getIndex(), new LogEntry(bytes)));
+          verifier.recordDigest(member.applyIndexedEntry(proto.getIndex(), new LogEntry(bytes)));
           if (isFromCurrentLeader) {
             member.confirmHistory();
           }

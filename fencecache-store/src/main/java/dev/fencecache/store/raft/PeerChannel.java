@@ -54,7 +54,6 @@ final class PeerChannel {
   private volatile PeerLink link;
   private long silentHeartbeatCount;
   private volatile boolean reachable;
-  private volatile boolean format3Supported;
   private @Nullable String lastRejectedId;
   private long spareDiskBytes = RaftMessage.UNKNOWN_SPARE_BYTES;
   private final AtomicLong unansweredHeartbeatCount = new AtomicLong();
@@ -106,19 +105,9 @@ final class PeerChannel {
     return peerProcessId.equals(OptionalLong.of(senderProcessId));
   }
 
-  /** Returns whether the peer's release lacks process ids and state reports. Thread-safe. */
-  boolean isEarlierRelease() {
-    return isPublishedProcess(RaftMessage.NO_PROCESS_ID);
-  }
-
   /** Ends the reconnection backoff, because the peer may have restarted. */
   void shortenBackoff() {
     link.shortenBackoff(RECONNECT_DELAY.toNanos());
-  }
-
-  /** Returns whether the peer could read file format 3 when it was last connected. Thread-safe. */
-  boolean supportsFormat3() {
-    return format3Supported;
   }
 
   /** Calls the peer without blocking. Thread-safe. */
@@ -250,7 +239,6 @@ final class PeerChannel {
         rejectConnection(connection.getPeerId());
         return;
       }
-      format3Supported = connection.isSupported(RaftMessage.Format3Support.class);
       connection.send(new Heartbeat(processId));
       recordActivity();
     }

@@ -17,13 +17,8 @@ public sealed interface RaftMessage extends Message {
     GET_STATE_REPORT,
     REPORT_DIVERGENCE,
     RECORD_STOP,
-    CLAIM_STOP_RECORD,
-    GET_STATE_EVIDENCE,
-    GET_UPGRADE_RECORD
+    CLAIM_STOP_RECORD
   }
-
-  /** The {@code processId} of a sender whose release has no such field. */
-  long NO_PROCESS_ID = 0;
 
   /** The {@code spareDiskBytes} of a sender that has not measured its disk. */
   long UNKNOWN_SPARE_BYTES = Long.MAX_VALUE;
@@ -58,9 +53,6 @@ public sealed interface RaftMessage extends Message {
       return byteCount;
     }
   }
-
-  /** Never sent. A member lists this type in its handshake if it reads file format 3. */
-  record Format3Support() implements RaftMessage {}
 
   /** The result of a {@link Request}: a Ratis protobuf message, a status or a report. */
   record Reply(long callId, byte[] payload) implements RaftMessage {}

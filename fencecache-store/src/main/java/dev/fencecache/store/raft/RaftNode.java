@@ -11,6 +11,7 @@ import dev.fencecache.store.disk.IoMode;
 import dev.fencecache.store.disk.StoreDirectory;
 import dev.fencecache.store.group.GroupMember;
 import dev.fencecache.store.instance.StoreSettings;
+import dev.fencecache.store.migration.AmbiguousStateException;
 import dev.fencecache.store.state.StoreState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -177,7 +178,9 @@ public final class RaftNode implements AutoCloseable {
         LOG.warn(
             "Moved the data to {}; refilling from the leader",
             services.directory().moveDivergedData());
-      } else if (failure instanceof Error || nowNanos - restartAllowedAtNanos < 0) {
+      } else if (failure instanceof Error
+          || failure instanceof AmbiguousStateException
+          || nowNanos - restartAllowedAtNanos < 0) {
         supervisor.reportFatalError(failure);
         return;
       } else {

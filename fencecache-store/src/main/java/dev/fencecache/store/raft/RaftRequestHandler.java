@@ -128,14 +128,10 @@ final class RaftRequestHandler implements ConnectionHandler {
       if (!exchangeCalls.offer(call)) {
         throw new CallRefusedException("the exchange queue is full");
       }
-    } else if (request.procedure() == Procedure.GET_UPGRADE_RECORD) {
-      connection.send(new Reply(request.callId(), verifier.getElection().getRecord().encode()));
     } else if (!serving) {
       throw new CallRefusedException("the member is starting");
     } else if (request.procedure() == Procedure.GET_STATE_REPORT) {
       connection.send(new Reply(request.callId(), verifier.getReport().encode()));
-    } else if (request.procedure() == Procedure.GET_STATE_EVIDENCE) {
-      connection.send(new Reply(request.callId(), verifier.getElection().encodeEvidence()));
     } else if (request.procedure() == Procedure.REPORT_DIVERGENCE) {
       connection.send(
           new Reply(request.callId(), verifier.handleDivergenceReport(request.payload())));

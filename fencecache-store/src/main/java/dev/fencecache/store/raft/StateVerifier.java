@@ -3,9 +3,8 @@ package dev.fencecache.store.raft;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.core.runtime.NodeContext;
-import dev.fencecache.store.SnapshotDownload;
-import dev.fencecache.store.disk.UpgradeRecordFile;
 import dev.fencecache.store.group.GroupMember;
+import dev.fencecache.store.migration.AmbiguousStateException;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
 import dev.fencecache.store.raft.StateReport.Comparison;
 import dev.fencecache.store.state.StoreState;
@@ -13,7 +12,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -34,15 +32,11 @@ final class StateVerifier {
   private static final Duration RETRY_DELAY = Duration.ofMillis(10);
   private static final Duration COMPARISON_INTERVAL = Duration.ofMillis(500);
 
-  private record Digests(long state, long rows) {}
-
   private final NodeContext context;
   private final GroupPeers peers;
   private final GroupMember member;
-  private final UpgradeRecordFile upgradeFile;
   private final Runnable fileRewriter;
-  private final UpgradeElection election;
-  private final SequencedMap<Long, Digests> digestsByIndex = new LinkedHashMap<>();
+  private final SequencedMap<Long, Long> digestsByIndex = new LinkedHashMap<>();
   private volatile Comparison comparison = Comparison.PENDING;
 
   /**
@@ -50,27 +44,16 @@ final class StateVerifier {
    *
    * @param fileRewriter replaces this member's snapshot and log with its state in memory
    */
-  StateVerifier(
-      NodeContext context,
-      GroupPeers peers,
-      GroupMember member,
-      UpgradeRecordFile upgradeFile,
-      Runnable fileRewriter) {
+  StateVerifier(NodeContext context, GroupPeers peers, GroupMember member, Runnable fileRewriter) {
     this.context = context;
     this.peers = peers;
     this.member = member;
-    this.upgradeFile = upgradeFile;
     this.fileRewriter = fileRewriter;
-    this.election = new UpgradeElection(context, peers, member, upgradeFile);
-  }
-
-  UpgradeElection getElection() {
-    return election;
   }
 
   /** Returns whether the member may serve as the leader. Must be called on the event loop. */
   boolean canLead() {
-    return member.canOrderCommits() ? !isDiverged() : isVerified();
+    return member.isBeforeUpgrade() ? isVerified() : !isDiverged();
   }
 
   boolean isVerified() {
@@ -82,8 +65,7 @@ final class StateVerifier {
   }
 
   synchronized void recordDigest(StoreState state) {
-    digestsByIndex.put(
-        state.getLogIndex(), new Digests(state.computeDigest(), state.getRowDigest()));
+    digestsByIndex.put(state.getLogIndex(), state.computeDigest());
     if (digestsByIndex.size() > MAX_DIGEST_COUNT) {
       digestsByIndex.pollFirstEntry();
     }
@@ -100,10 +82,10 @@ final class StateVerifier {
 
   /** Serves {@link Procedure#GET_STATE_REPORT}. */
   synchronized StateReport getReport() {
-    Map.Entry<Long, Digests> last = digestsByIndex.lastEntry();
+    Map.Entry<Long, Long> last = digestsByIndex.lastEntry();
     return last == null
         ? new StateReport(StoreState.NO_INDEX, 0, comparison)
-        : new StateReport(last.getKey(), last.getValue().state, comparison);
+        : new StateReport(last.getKey(), last.getValue(), comparison);
   }
 
   /** Serves {@link Procedure#REPORT_DIVERGENCE}. Must be called on the event loop. */
@@ -118,10 +100,13 @@ final class StateVerifier {
   }
 
   /** Compares states until the current thread is interrupted or the data must be discarded. */
-  void verifyState(RatisMember ratis) throws DivergedStateException, InterruptedException {
+  void verifyState(RatisMember ratis)
+      throws DivergedStateException, AmbiguousStateException, InterruptedException {
     while (true) {
       try {
         compareWithLeader(ratis);
+      } catch (AmbiguousStateException e) {
+        throw e;
       } catch (IOException e) {
         LOG.trace("Cannot compare the state with the leader's", e);
       }
@@ -134,81 +119,62 @@ final class StateVerifier {
 
   private void compareWithLeader(RatisMember ratis) throws IOException, InterruptedException {
     if (ratis.getInfo().isLeaderReady()) {
-      if (isVerified() || election.confirmLeader(ratis, this::getReport)) {
+      if (!isVerified()) {
+        checkUpgrade(ratis);
         comparison = Comparison.EQUAL;
       }
       return;
     }
     PeerChannel leader = getLeaderChannel(ratis);
-    if (leader.isEarlierRelease()) {
-      if (!isVerified()) {
-        compareRows(ratis, leader);
-      }
-      return;
-    }
     StateReport expected = fetchReport(leader);
     if (expected.comparison() == Comparison.PENDING) {
-      // The leader may still transfer its leadership to this member.
+      // The leader may still refuse the upgrade.
       return;
     }
-    waitForLogIndex(ratis, expected.logIndex(), /* maxTerm= */ Long.MAX_VALUE);
+    waitForLogIndex(ratis, expected.logIndex());
     synchronized (this) {
-      Digests digests = digestsByIndex.get(expected.logIndex());
-      if (digests != null) {
-        comparison = digests.state == expected.digest() ? Comparison.EQUAL : Comparison.DIVERGED;
+      Long digest = digestsByIndex.get(expected.logIndex());
+      if (digest != null) {
+        comparison = digest == expected.digest() ? Comparison.EQUAL : Comparison.DIVERGED;
       }
     }
   }
 
   /**
-   * An earlier release has no digest, so this reads its rows. Its snapshot has no log index either,
-   * but lies between a probe before it and the leader's last entry after it.
+   * Members can differ in files of formats 1 and 2, and the leader's state would replace the
+   * others. So on such files this throws unless both peers have the leader's state. The leader must
+   * propose no entry meanwhile.
    */
-  private void compareRows(RatisMember ratis, PeerChannel leader)
-      throws IOException, InterruptedException {
-    long minIndex = waitForLeaderLog(ratis, leader);
-    try (var download = SnapshotDownload.connectToLeader(context, List.of(leader.getMember()))) {
-      download.openSnapshot();
-      waitForLeaderLog(ratis, leader);
-      List<Long> ownDigests = listRowDigests(minIndex);
-      long leaderDigest = download.computeRowDigest();
-      if (ownDigests.contains(leaderDigest)) {
-        comparison = Comparison.EQUAL;
-      } else {
-        try {
-          upgradeFile.saveRowDigest(leader.getPeerId(), leaderDigest);
-        } finally {
-          comparison = Comparison.DIVERGED;
-        }
+  private void checkUpgrade(RatisMember ratis) throws IOException, InterruptedException {
+    // The event loop applies the entries of earlier terms before it runs this task.
+    var isBeforeUpgrade = new ArrayBlockingQueue<Boolean>(1);
+    context.execute(() -> isBeforeUpgrade.add(member.isBeforeUpgrade()));
+    if (!isBeforeUpgrade.take() || getReport().logIndex() == StoreState.NO_INDEX) {
+      return;
+    }
+    StateReport own = getReport();
+    for (PeerChannel peer : peers.channels()) {
+      StateReport other = fetchReport(peer);
+      if (other.digest() == own.digest()) {
+        continue;
       }
+      // A peer of a later leader can be ahead of this member.
+      if (other.logIndex() < own.logIndex()
+          || !ratis.getInfo().isLeaderReady()
+          || other.comparison() == Comparison.EQUAL) {
+        throw new IOException(peer.getPeerId() + " is at log_index=" + other.logIndex());
+      }
+      throw new AmbiguousStateException(
+          "the members %s and %s have different states at log_index=%d"
+              .formatted(context.getNodeId(), peer.getPeerId(), own.logIndex()));
     }
   }
 
-  /** Returns the retained row digests, and throws unless they go back to {@code minIndex}. */
-  private synchronized List<Long> listRowDigests(long minIndex) throws IOException {
-    if (digestsByIndex.firstEntry().getKey() > minIndex) {
-      throw new IOException("the digest at log_index=" + minIndex + " is no longer retained");
-    }
-    return digestsByIndex.values().stream().map(Digests::rows).toList();
-  }
-
-  /** Waits until this member has applied the leader's current last entry, and returns its index. */
-  private long waitForLeaderLog(RatisMember ratis, PeerChannel leader)
-      throws IOException, InterruptedException {
-    MemberStatus status = leader.fetchStatus(GroupPeers.CALL_TIMEOUT);
-    long logIndex = status.lastEntry().getIndex();
-    waitForLogIndex(ratis, logIndex, status.term());
-    return logIndex;
-  }
-
-  /** Fails after {@code maxTerm}, because a later leader can discard an uncommitted entry. */
-  private void waitForLogIndex(RatisMember ratis, long logIndex, long maxTerm)
+  private void waitForLogIndex(RatisMember ratis, long logIndex)
       throws IOException, InterruptedException {
     while (getReport().logIndex() < logIndex) {
       if (ratis.getInfo().isLeader()) {
         throw new IOException("this member leads before it has reached log_index=" + logIndex);
-      } else if (ratis.getInfo().getCurrentTerm() > maxTerm) {
-        throw new IOException("term=" + maxTerm + " has ended before log_index=" + logIndex);
       }
       Thread.sleep(RETRY_DELAY);
     }
@@ -258,13 +224,8 @@ final class StateVerifier {
       return false;
     }
     PeerChannel leader = getLeaderChannel(ratis);
-    if (leader.isEarlierRelease()) {
-      throw new IOException(
-          "the state differs from that of %s; upgrade the other follower, and then that leader"
-              .formatted(leader.getPeerId()));
-    }
     PeerChannel follower = peers.getOtherChannel(leader.getPeerId());
-    Comparison other = fetchComparison(follower);
+    Comparison other = fetchReport(follower).comparison();
     // Of two diverged followers, the one with the lower id is refilled first.
     if (other == Comparison.PENDING
         || (other == Comparison.DIVERGED
@@ -277,7 +238,7 @@ final class StateVerifier {
 
   private boolean canPeerLead(TermIndex minLastEntry) throws IOException {
     for (PeerChannel peer : peers.channels()) {
-      if (fetchComparison(peer) != Comparison.DIVERGED
+      if (fetchReport(peer).comparison() != Comparison.DIVERGED
           && peer.fetchStatus(GroupPeers.CALL_TIMEOUT).lastEntry().compareTo(minLastEntry) >= 0) {
         return true;
       }
@@ -291,13 +252,7 @@ final class StateVerifier {
         .orElseThrow(() -> new IOException("no other member leads"));
   }
 
-  private static Comparison fetchComparison(PeerChannel peer) throws IOException {
-    return peer.isEarlierRelease() && peer.isReachable()
-        ? Comparison.EQUAL
-        : fetchReport(peer).comparison();
-  }
-
-  static StateReport fetchReport(PeerChannel peer) throws IOException {
+  private static StateReport fetchReport(PeerChannel peer) throws IOException {
     return StateReport.decode(
         peer.callProcedure(Procedure.GET_STATE_REPORT, new byte[0], GroupPeers.CALL_TIMEOUT));
   }

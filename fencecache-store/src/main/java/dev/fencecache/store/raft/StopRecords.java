@@ -32,9 +32,7 @@ final class StopRecords {
   Optional<PeerChannel> findHolder() {
     List<PeerChannel> reachable =
         peers.channels().stream().filter(PeerChannel::isReachable).toList();
-    return reachable.size() == 1
-        ? Optional.of(reachable.getFirst()).filter(PeerChannel::supportsFormat3)
-        : Optional.empty();
+    return reachable.size() == 1 ? Optional.of(reachable.getFirst()) : Optional.empty();
   }
 
   /** Leaves this member's record with {@code holder}. The files must be closed. Blocks. */

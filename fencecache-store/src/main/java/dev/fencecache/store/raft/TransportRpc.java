@@ -4,9 +4,12 @@ import dev.fencecache.store.disk.StoreDirectory;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -25,7 +28,9 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * authentication and injected faults. {@link RaftRequestHandler} is the receiving side.
  */
 final class TransportRpc implements RaftServerRpc, ServerFactory {
+  private static final Duration SYNC_POLL_INTERVAL = Duration.ofMillis(1);
 
   private final GroupPeers peers;
   private final StartupGate gate;
@@ -41,6 +47,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
 
   private final FollowerAppender.Services services;
   private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
+  private volatile @Nullable RaftServer raftServer;
   private @Nullable LeaderState leaderState;
   private @Nullable ReplicationChain chain;
 
@@ -69,6 +76,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
     }
     // A candidate votes for itself, so its own gate applies and that vote must be durable.
     gate.checkCandidate(request);
+    waitForLogSync(request);
     if (!request.getPreVote()) {
       directory.syncLogDirectory();
     }
@@ -115,6 +123,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
 
   @Override
   public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    raftServer = server;
     return this;
   }
 
@@ -141,6 +150,26 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
 
   @Override
   public void close() {}
+
+  /** A member whose log is stalled could win the election, but would commit nothing. */
+  private void waitForLogSync(RequestVoteRequestProto request) throws IOException {
+    RaftLog log =
+        Objects.requireNonNull(raftServer)
+            .getDivision(ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId()))
+            .getRaftLog();
+    long deadlineNanos = services.clock().readNanos() + services.callTimeout().toNanos();
+    long lastIndex = log.getNextIndex() - 1;
+    while (log.getFlushIndex() < lastIndex) {
+      if (services.clock().readNanos() - deadlineNanos >= 0
+          || Thread.currentThread().isInterrupted()) {
+        throw new CallRefusedException(
+            "a member whose log is stalled at flush_index="
+                + log.getFlushIndex()
+                + " does not campaign");
+      }
+      LockSupport.parkNanos(SYNC_POLL_INTERVAL.toNanos());
+    }
+  }
 
   private byte[] callPeer(Procedure procedure, RaftRpcRequestProto header, MessageLite request)
       throws IOException {

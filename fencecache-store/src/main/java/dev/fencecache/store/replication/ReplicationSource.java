@@ -135,8 +135,7 @@ public final class ReplicationSource implements ConnectionHandler {
     Message reply = readEntries(request);
     if (reply instanceof FetchReply fetched) {
       long byteCount = fetched.entries().stream().mapToLong(AppliedEntry::getByteCount).sum();
-      if (byteCount > TransferTimeout.SMALL_MESSAGE_BYTES
-          && connection.isSupported(ReplySize.class)) {
+      if (byteCount > TransferTimeout.SMALL_MESSAGE_BYTES) {
         connection.send(new ReplySize(request.callId(), byteCount));
         extendTransfer(connection.getPeerId());
       }

@@ -150,7 +150,7 @@ final class RowTable {
     }
   }
 
-  static long hashRow(Row row) {
+  private static long hashRow(Row row) {
     return HASHER.hashBytesToLong(row.bytes(), row.offset(), row.length());
   }
 

@@ -1,5 +1,6 @@
 package dev.fencecache.store.state;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.outbox.Bytes;
@@ -24,13 +25,22 @@ public final class SnapshotBlocks {
     return offset < block.length;
   }
 
-  /** Returns the sum of the hashes of the rows in {@code block}, which must not be the header. */
-  public static long computeRowDigest(byte[] block) {
+  /**
+   * Returns the sum of the hashes of the keys and values in {@code block}, which must not be the
+   * header. Versions and tombstones do not count.
+   */
+  public static long computeValueDigest(byte[] block) {
     long digest = 0;
     for (int offset = 0; offset < block.length; offset = findRecordEnd(block, offset)) {
-      if (block[offset] == Snapshot.ROW) {
-        int start = offset + Snapshot.RECORD_HEADER_BYTES;
-        digest += RowTable.hashRow(new Row(block, start, findRecordEnd(block, offset) - start));
+      int start = offset + Snapshot.RECORD_HEADER_BYTES;
+      var row = new Row(block, start, findRecordEnd(block, offset) - start);
+      if (block[offset] == Snapshot.ROW && !row.isTombstone()) {
+        digest +=
+            Hashing.komihash5_0()
+                .hashStream()
+                .putByteArray(row.copyKey().getBytes())
+                .putByteArray(row.copyValue())
+                .getAsLong();
       }
     }
     return digest;

@@ -63,7 +63,6 @@ public final class StoreState {
   final PermitLedger permits;
   private final Outbox outbox;
   private final List<Snapshot> openSnapshots = new ArrayList<>();
-  private final ConflictLog conflictLog = new ConflictLog();
   private Lineage lineage;
   private long position;
   private long logIndex = NO_INDEX;
@@ -181,12 +180,6 @@ public final class StoreState {
     logIndex = index;
   }
 
-  /** Like {@link #advanceLogIndex}, for an entry of {@code term}. */
-  public void beginEntry(long term, long index) {
-    advanceLogIndex(index);
-    conflictLog.beginEntry(term, index);
-  }
-
   /**
    * Returns a hash of the state in constant time. Members compare it at equal log indexes, so its
    * definition is part of the wire protocol.
@@ -205,16 +198,6 @@ public final class StoreState {
         .putLong(requests.computeDigest())
         .putLong(permits.computeDigest())
         .getAsLong();
-  }
-
-  /** Returns the sum that {@link SnapshotBlocks#computeRowDigest} gives for a snapshot's blocks. */
-  public long getRowDigest() {
-    return rows.getDigest();
-  }
-
-  /** Returns the conflicts of the entries that were applied since this state was loaded. */
-  public ConflictLog getConflictLog() {
-    return conflictLog;
   }
 
   public Outbox getOutbox() {
@@ -276,9 +259,6 @@ public final class StoreState {
           "the leader has history_id=%d, but the local data has history_id=%d"
               .formatted(header.historyId(), getHistoryId()));
     }
-    if (header.time() == null) {
-      recordLeaderEvidence(header, transactions);
-    }
     long after = position;
     applyHeader(header);
     requests.generated.prefetchRequests(entry.bytes(), transactions);
@@ -336,19 +316,6 @@ public final class StoreState {
             openSnapshots::remove);
     openSnapshots.add(snapshot);
     return snapshot;
-  }
-
-  /** A leader truncates through the position of one of its own outbox records, or not at all. */
-  private void recordLeaderEvidence(LogEntry.Header header, List<EncodedTransaction> transactions) {
-    if (!transactions.isEmpty()) {
-      conflictLog.recordWrite();
-    }
-    long leaderPosition = header.truncateThrough();
-    if (leaderPosition > outbox.getTruncatedThrough()
-        && outbox.readRecords(leaderPosition - 1, 1).stream()
-            .noneMatch(outboxRecord -> outboxRecord.position() == leaderPosition)) {
-      conflictLog.recordUnknownTruncation();
-    }
   }
 
   private void applyHeader(LogEntry.Header header) {
@@ -459,11 +426,9 @@ public final class StoreState {
       LogEntry entry, EncodedTransaction transaction, long editNumber) {
     RequestError conflict = findConflict(transaction.writes());
     if (conflict != null) {
+      // Formats 1 and 2 recorded no conflict.
       if (hasFormat3()) {
         recordOutcome(entry, transaction, FinalRefusal.CONFLICT.encode(position));
-      } else if (Arrays.stream(transaction.writes())
-          .anyMatch(write -> write.expectedVersion() > Answer.NO_VERSION)) {
-        conflictLog.recordConflict();
       }
       return new Rejected(conflict);
     }

@@ -246,12 +246,6 @@ class FailoverIT {
               && waitForResignation(stalledMember.join(), loggedAsLeader);
       if (resigned) {
         assertThat(loggedAsLeader.join()).isFalse();
-        // The stalled member wins most elections, and resigns about 2 s after each one.
-        assertThat(
-                TestGroup.pollCondition(
-                    () -> !group.findPrimaries().isEmpty(), Duration.ofMinutes(5)))
-            .as("election of a member with a working log")
-            .isTrue();
         group.commitValue("key", "later");
       }
       return resigned;

@@ -12,6 +12,7 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Write;
+import dev.fencecache.store.disk.BackupFile;
 import dev.fencecache.store.disk.IoMode;
 import dev.fencecache.store.disk.SnapshotFile;
 import dev.fencecache.store.disk.StoreDirectory;
@@ -71,7 +72,7 @@ class ShiftedVersionsIT {
   @ValueSource(booleans = {true, false})
   void longLogKeepsConditionalWrite(boolean shifted) throws Exception {
     createLog(shifted, /* pageCount= */ 96);
-    writeDirectory("primary-1", SNAPSHOT_INDEX, /* shifted= */ false, "primary-1");
+    writeDirectory("primary-1", SNAPSHOT_INDEX, /* shifted= */ false);
 
     group.startAll();
 
@@ -83,7 +84,7 @@ class ShiftedVersionsIT {
   }
 
   @Test
-  void staleConditionDoesNotShiftState() throws Exception {
+  void refusesLongLogThatFitsBothStates() throws Exception {
     appendFirstTerm(/* pageCount= */ 96);
     appendStartEntry(2);
     // A shifted state would reject this write, and so give "acknowledged" the version of "first".
@@ -92,113 +93,68 @@ class ShiftedVersionsIT {
     long staleVersion = readVersion(/* shifted= */ false);
     appendWrite(2, createPut("key", "acknowledged"));
     appendWrite(2, createConditionalPut("key", "rejected", staleVersion));
-    writeDirectory("primary-1", SNAPSHOT_INDEX, /* shifted= */ false, "primary-1");
+    writeDirectory("primary-1", SNAPSHOT_INDEX, /* shifted= */ false);
 
     group.startAll();
 
-    assertWriteSurvives();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"primary-2", "primary-3"})
-  void stateThatCommitsConditionalWriteReplacesOthers(String shiftedId) throws Exception {
-    createLog(/* shifted= */ true, /* pageCount= */ 0);
-    for (String id : TestGroup.IDS) {
-      writeDirectory(id, SNAPSHOT_INDEX, id.equals(shiftedId), "primary-1");
-    }
-
-    group.startAll();
-
-    assertWriteSurvives();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"primary-2", "primary-3"})
-  void lastLeaderReplacesOthersIfSnapshotsIncludeConditionalWrite(String leaderId)
-      throws Exception {
-    createLog(/* shifted= */ true, /* pageCount= */ 0);
-    for (String id : TestGroup.IDS) {
-      writeDirectory(id, log.size() - 1, id.equals(leaderId), leaderId);
-    }
-
-    group.startAll();
-
-    assertWriteSurvives();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"primary-2", "primary-3"})
-  void candidateOfLaterTermDoesNotReplaceLastLeader(String leaderId) throws Exception {
-    createLog(/* shifted= */ true, /* pageCount= */ 0);
-    for (String id : TestGroup.IDS) {
-      writeDirectory(id, log.size() - 1, id.equals(leaderId), leaderId);
-    }
-    writeVote("primary-1", 3, "primary-1");
-
-    group.startAll();
-
-    assertWriteSurvives();
+    assertRefusalKeepsSnapshots();
   }
 
   @Test
-  void successorWithoutWritesDoesNotReplaceCrashedLeader() throws Exception {
-    createLog(/* shifted= */ true, /* pageCount= */ 0);
-    int snapshotIndex = log.size() - 1;
-    appendWrite(2, createPut("other", "value"));
-    writeDirectory("primary-3", snapshotIndex, /* shifted= */ true, "primary-3");
-    appendStartEntry(3);
-    for (String id : TestGroup.listOthers("primary-3")) {
-      writeDirectory(id, snapshotIndex, /* shifted= */ false, "primary-3");
-      writeVote(id, 3, "primary-1");
-    }
+  void opensLongLogWhoseStatesDifferOnlyInVersions() throws Exception {
+    appendFirstTerm(/* pageCount= */ 96);
+    appendStartEntry(2);
+    appendWrite(2, createDelete("claim"));
+    writeDirectory("primary-1", SNAPSHOT_INDEX, /* shifted= */ false);
 
     group.startAll();
 
-    assertWriteSurvives();
+    assertEveryMemberHasVersion(readVersion(/* shifted= */ false));
   }
 
   @Test
-  void votesSurviveInterruptedStart() throws Exception {
+  void truncationRevealsShiftedStateOfLongLog() throws Exception {
+    createLogWithTruncation(/* shifted= */ true, /* pageCount= */ 96);
+    writeDirectory("primary-1", SNAPSHOT_INDEX, /* shifted= */ false);
+
+    group.startAll();
+
+    assertEveryMemberHasVersion(readVersion(/* shifted= */ true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"primary-1", "primary-2", "primary-3"})
+  void refusesMembersThatDifferAndRestoresBackupOfServedState(
+      String shiftedId, @TempDir Path backupDirectory) throws Exception {
     createLog(/* shifted= */ true, /* pageCount= */ 0);
     for (String id : TestGroup.IDS) {
-      writeDirectory(id, log.size() - 1, id.equals("primary-3"), "primary-3");
-    }
-    group.startMember("primary-3");
-    group.waitUntil(() -> Files.exists(getGroupDirectory("primary-3").resolve("upgrade")));
-    group.stopMember("primary-3");
-    for (String id : TestGroup.IDS) {
-      writeVote(id, 3, "primary-1");
+      writeDirectory(id, SNAPSHOT_INDEX, id.equals(shiftedId));
     }
 
     group.startAll();
 
+    assertRefusalKeepsSnapshots();
+    var backup = new BackupFile(backupDirectory.resolve("backup"));
+    try (Snapshot snapshot = createState(log.size() - 1, /* shifted= */ true).openSnapshot(true)) {
+      backup.writeBlocks(_ -> snapshot.readBlock(LogEntry.TARGET_BYTES));
+    }
+    restoreBackup(backup);
+    group.startAll();
     assertWriteSurvives();
   }
 
-  @ParameterizedTest(name = "shifted={0}")
-  @ValueSource(booleans = {true, false})
-  void truncationRevealsStateOfLongLog(boolean shifted) throws Exception {
-    createLogWithTruncation(shifted, /* pageCount= */ 96);
-    writeDirectory("primary-1", SNAPSHOT_INDEX, /* shifted= */ false, "primary-1");
-
-    group.startAll();
-
-    assertEveryMemberHasVersion(readVersion(shifted));
+  private void restoreBackup(BackupFile backup) throws IOException, InterruptedException {
+    for (String id : TestGroup.IDS) {
+      try (var directory = new StoreDirectory(group.getDirectory(id), IoMode.BUFFERED)) {
+        backup.restoreTo(List.of(directory), TestGroup.IDS, "previous");
+      }
+    }
   }
 
-  @ParameterizedTest(name = "shifted={0}")
-  @ValueSource(booleans = {true, false})
-  void truncationRevealsStateOfLeaderThatStoppedFirst(boolean shifted) throws Exception {
-    createLogWithTruncation(shifted, /* pageCount= */ 0);
-    appendStartEntry(3);
-    for (String id : TestGroup.IDS) {
-      writeDirectory(id, SNAPSHOT_INDEX, shifted && id.equals("primary-3"), "primary-3");
-      writeVote(id, 3, "primary-1");
-    }
-
-    group.startAll();
-
-    assertEveryMemberHasVersion(readVersion(shifted));
+  private void assertRefusalKeepsSnapshots() {
+    group.assertUpgradeIsRefused();
+    assertThat(getGroupDirectory("primary-1").resolve("sm/snapshot-1-" + SNAPSHOT_INDEX)).exists();
+    assertThat(listDivergedMembers()).isEmpty();
   }
 
   private void assertEveryMemberHasVersion(long expectedVersion) {
@@ -280,11 +236,11 @@ class ShiftedVersionsIT {
     return state;
   }
 
-  private void writeDirectory(String id, int snapshotIndex, boolean shifted, String votedFor)
+  private void writeDirectory(String id, int snapshotIndex, boolean shifted)
       throws IOException, InterruptedException {
     writeSnapshot(id, snapshotIndex, shifted);
     Path logDirectory = Files.createDirectory(getGroupDirectory(id).resolve("current"));
-    writeVote(id, 2, votedFor);
+    Files.writeString(logDirectory.resolve("raft-meta"), "term=2\nvotedFor=primary-1\n");
     for (int start = 1, end = 2; start < log.size(); end++) {
       if (end == log.size()
           || end - start == MAX_SEGMENT_ENTRY_COUNT
@@ -304,12 +260,6 @@ class ShiftedVersionsIT {
           directory.getPartialSnapshotPath(), _ -> snapshot.readBlock(LogEntry.TARGET_BYTES));
       directory.publishSnapshot(file);
     }
-  }
-
-  private void writeVote(String id, long term, String votedFor) throws IOException {
-    Files.writeString(
-        getGroupDirectory(id).resolve("current/raft-meta"),
-        "term=" + term + "\nvotedFor=" + votedFor + "\n");
   }
 
   private Path getGroupDirectory(String id) {

@@ -2,6 +2,7 @@ package dev.fencecache.store.raft;
 
 import static dev.fencecache.store.Transactions.createConditionalPut;
 import static dev.fencecache.store.Transactions.createDelete;
+import static dev.fencecache.store.Transactions.createEntry;
 import static dev.fencecache.store.Transactions.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -74,26 +75,43 @@ class StateAgreementIT {
    * other rejected claims on each member. The members have equal positions and row counts.
    */
   @Test
-  void divergedDirectoriesOfFormatVersion2Converge() throws IOException {
+  void refusesDivergedDirectoriesOfFormatVersion2AtEveryStart() throws IOException {
     try (var group = new TestGroup(directory)) {
       for (String id : TestGroup.IDS) {
         TestFiles.copyDirectory(
             Path.of("src/test/resources/format-version-2-diverged", id), group.getDirectory(id));
       }
 
-      group.startAll();
+      for (int startCount = 0; startCount < 2; startCount++) {
+        group.startAll();
+        group.assertUpgradeIsRefused();
+      }
 
-      String leaderId = group.waitForLeader();
-      Map<String, Row> expectedRows = readRows(group, leaderId, 0);
-      assertEveryLeaderHas(group, expectedRows, 0);
-      // An election during the repair can make the first leader diverge too.
-      assertThat(listDivergedMembers()).hasSizeGreaterThanOrEqualTo(2);
-      long fixturePosition = 1_799_483_903_068_000L;
-      assertThat(group.getLineage(leaderId).forks())
-          .noneMatch(fork -> fork.position() <= fixturePosition);
+      assertThat(listDivergedMembers()).isEmpty();
+    }
+  }
+
+  @Test
+  void divergedFollowerIsRefilledInHistoryWithoutAncestors() throws IOException {
+    try (var group = new TestGroup(directory)) {
+      group.startAll();
+      Receipt earlier = group.commitValue("key", "acknowledged");
+      group.assertEveryMemberHas(earlier, "acknowledged");
+      String followerId = TestGroup.listOthers(group.waitForLeader()).getFirst();
+
+      group.applyLocalEntry(
+          followerId,
+          createEntry(0, earlier.historyId(), 0, List.of(createTransaction(createDelete("page")))));
+      group.commitValue("other", "value");
+
+      group.waitUntil(() -> listDivergedMembers().contains(followerId));
       Receipt receipt = group.commitValue("other", "value");
-      assertThat(receipt.position()).isGreaterThan(fixturePosition);
       group.assertEveryMemberHas(receipt, "acknowledged");
+      String leaderId = group.waitForLeader();
+      assertThat(group.getLineage(leaderId).forks())
+          .noneMatch(fork -> fork.historyId() == earlier.historyId());
+      assertEveryLeaderHas(
+          group, readRows(group, leaderId, receipt.position()), receipt.position());
     }
   }
 

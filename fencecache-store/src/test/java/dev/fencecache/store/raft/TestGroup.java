@@ -28,6 +28,8 @@ import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.store.RecordingCallback;
 import dev.fencecache.store.StoreCodec;
 import dev.fencecache.store.instance.StoreSettings;
+import dev.fencecache.store.migration.AmbiguousStateException;
+import dev.fencecache.store.state.LogEntry;
 import dev.fencecache.transport.AccessPolicy;
 import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.transport.TransportSettings;
@@ -74,7 +76,6 @@ final class TestGroup implements AutoCloseable {
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   private final Map<String, Long> diskBytesById = new ConcurrentHashMap<>();
   private final Map<String, Object> freeSpaceLocksById = new ConcurrentHashMap<>();
-  private long minLogBytes = MIN_LOG_BYTES;
   private long maxLogEntryCount = Integer.MAX_VALUE;
 
   /** Owns the address of every stopped member, so that no member dials a port of another test. */
@@ -97,11 +98,6 @@ final class TestGroup implements AutoCloseable {
   /** Applies to the members that start later. */
   void setMaxLogEntryCount(long entryCount) {
     maxLogEntryCount = entryCount;
-  }
-
-  /** Applies to the members that start later. */
-  void setMinLogBytes(long byteCount) {
-    minLogBytes = byteCount;
   }
 
   /** Sets the size of the file system that the member sees. Writes beyond it do not fail. */
@@ -128,22 +124,24 @@ final class TestGroup implements AutoCloseable {
         .execute(() -> node.getMember().setMemoryLimits(maxMemoryBytes, snapshotShareBytes));
   }
 
+  /** Applies {@code entry} on one member only, as a defect would. */
+  void applyLocalEntry(String id, LogEntry entry) {
+    RaftNode node = nodes.get(id);
+    runtimes.get(id).execute(() -> node.getMember().applyEntry(entry));
+  }
+
   void startAll() {
     IDS.forEach(this::startMember);
   }
 
   /** Starts the member on a new port and tells the others. */
   void startMember(String id) {
-    startProcess(id, new SecureRandom().nextLong(1, Long.MAX_VALUE));
-  }
-
-  private void startProcess(String id, long processId) {
     var runtime = new NettyRuntime(id, TRANSPORT);
     var settings =
         new RaftSettings(
             getDirectory(id),
             Duration.ofMillis(300),
-            minLogBytes,
+            MIN_LOG_BYTES,
             minSnapshotInterval,
             1L << 30,
             maxLogEntryCount);
@@ -156,7 +154,7 @@ final class TestGroup implements AutoCloseable {
                     StoreSettings.withReadCapacity(1e9),
                     settings,
                     () -> computeFreeBytes(id),
-                    processId,
+                    new SecureRandom().nextLong(1, Long.MAX_VALUE),
                     fatalErrors::add));
     runtimes.put(id, runtime);
     nodes.put(id, node);
@@ -361,6 +359,20 @@ final class TestGroup implements AutoCloseable {
           .as("fork on %s", id)
           .isGreaterThanOrEqualTo(receipt.position());
     }
+  }
+
+  /** Waits until a member refuses to upgrade its files, and stops the group. */
+  void assertUpgradeIsRefused() {
+    waitUntil(() -> !fatalErrors.isEmpty());
+    assertThat(findPrimaries()).isEmpty();
+    stopAll();
+    assertThat(fatalErrors)
+        .allSatisfy(
+            error ->
+                assertThat(error)
+                    .isInstanceOf(AmbiguousStateException.class)
+                    .hasMessageContainingAll("fencecache backup", "fencecache restore"));
+    fatalErrors.clear();
   }
 
   void waitUntil(BooleanSupplier condition) {

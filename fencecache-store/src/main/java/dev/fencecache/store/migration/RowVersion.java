@@ -1,6 +1,7 @@
-package dev.fencecache.store.state;
+package dev.fencecache.store.migration;
 
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.store.state.AppliedEntry;
 import dev.fencecache.store.state.LogEntry.EncodedTransaction;
 import dev.fencecache.store.state.LogEntry.EncodedWrite;
 import java.util.ArrayList;
@@ -8,9 +9,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /** One version of one row. The key's hash stands for the key, so that the size is fixed. */
-public record RowVersion(int keyHash, long version) {
+record RowVersion(int keyHash, long version) {
   /** Returns the versions that the committed transactions of {@code applied} have created. */
-  public static List<RowVersion> listWrittenVersions(AppliedEntry applied) {
+  static List<RowVersion> listWrittenVersions(AppliedEntry applied) {
     List<EncodedTransaction> transactions = applied.entry().decodeTransactions();
     var versions = new ArrayList<RowVersion>();
     long position = applied.through();
@@ -26,7 +27,7 @@ public record RowVersion(int keyHash, long version) {
   }
 
   /** Returns the versions that the conditions of the skipped transactions name. */
-  public static List<RowVersion> listRejectedVersions(AppliedEntry applied) {
+  static List<RowVersion> listRejectedVersions(AppliedEntry applied) {
     List<EncodedTransaction> transactions = applied.entry().decodeTransactions();
     return applied.skippedTransactions().stream()
         .mapToObj(transactions::get)
