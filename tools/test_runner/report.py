@@ -7,7 +7,7 @@ from pathlib import Path
 from .job import LOG_DIRECTORY, Job, Result
 
 DURATION_FILE = Path(__file__).with_name("durations.json")
-DEFAULT_DURATION_S = 60
+DEFAULT_DURATION_S = 90
 EXCERPT_LINE_COUNT = 60
 # Where the failures begin in the output of JUnit, pytest and Maven.
 FAILURE_START = re.compile(r"^(Failures \(\d+\):|=+ (FAILURES|ERRORS) =+|\[ERROR]|\[WARNING] .*\.java:)", re.MULTILINE)
