@@ -43,7 +43,6 @@ def test_repeatable_read_commit_ignores_lock_on_other_partition(database: Databa
     assert not errors
 
 
-@expect_failure("the statement takes its keys from an array, so the planner locks every partition")
 def test_delete_ignores_lock_on_other_partition(database: Database, cluster: Cluster) -> None:
     database.run_sql("""
         CREATE TABLE sale (id int PRIMARY KEY) PARTITION BY LIST (id);
