@@ -38,6 +38,8 @@ class WarmCommandIT extends DatabaseFixture {
   void cachesTablesAndViewsThatThenSurviveDatabaseCrash() throws Exception {
     server.runSql(TABLES);
     installDefinitions(VIEWS, "translation", "manual");
+    CommandResult.runCommand("postgres", "install", "--url=" + server.getUrl(), "--failover=fenced")
+        .assertSuccess();
     try (var cluster = startCluster("--postgres-writer-endpoint")) {
       cluster
           .runCommand("warm", "--view=pages")
