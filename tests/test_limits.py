@@ -11,8 +11,8 @@ def test_burst_of_large_misses_leaves_small_row_readable(database: Database, clu
     database.run_sql("CREATE TABLE document (id int PRIMARY KEY, body text)")
     database.run_sql(r"INSERT INTO document VALUES (-1, 'small'), (0, repeat(E'line\n', 170000))")
     # A copy of the compressed value takes little time and space.
-    database.run_sql(
-        f"INSERT INTO document SELECT generate_series(1, {READER_COUNT * ROWS_PER_READER}), body FROM document WHERE id = 0")
+    row_count = READER_COUNT * ROWS_PER_READER
+    database.run_sql(f"INSERT INTO document SELECT generate_series(1, {row_count}), body FROM document WHERE id = 0")
     database.serve_table("document", cluster)
     connection = cluster.connect_gateway()
     small_read = ("DB.GET", "document:-1", "PRIMARY")
@@ -22,7 +22,8 @@ def test_burst_of_large_misses_leaves_small_row_readable(database: Database, clu
         reader.connect()
 
     for index, reader in enumerate(readers):
-        reader.send_command("EXISTS", *(f"document:{index * ROWS_PER_READER + offset}" for offset in range(ROWS_PER_READER)))
+        keys = (f"document:{index * ROWS_PER_READER + offset}" for offset in range(ROWS_PER_READER))
+        reader.send_command("EXISTS", *keys)
 
     errors: list[redis.ResponseError] = []
     deadline = time.monotonic() + 10

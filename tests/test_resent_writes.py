@@ -1,7 +1,5 @@
 """No resend, duplicate, delay or cut of a write reverts a later edit or commits part of a transaction."""
 
-import json
-from pathlib import Path
 from typing import Any
 
 import pytest
@@ -42,12 +40,11 @@ def test_postgres_keeps_order_and_atomicity(database: Database, cluster: Cluster
     assert not record_violations(cluster, True, kill_count)
 
 
-def test_check_finds_violations_of_plain_writes(directory: Path, cluster: Cluster) -> None:
-    settings = directory / "settings.json"
-    settings.write_text(json.dumps({"gateway": {"redis_write_modes": {"gateway-1": "commit", "gateway-2": "commit"}}}))
-    cluster.run_command("up", *TOPOLOGY, "--replicas=0", "--config", settings)
+def test_check_finds_violations_of_plain_writes(cluster: Cluster) -> None:
+    modes = {"gateway-1": "commit", "gateway-2": "commit"}
+    cluster.start_with_settings({"gateway": {"redis_write_modes": modes}}, *TOPOLOGY, "--replicas=0")
 
-    assert {"reverted_edit", "repeated_commit"} <= record_violations(cluster, False, 2).keys()
+    assert record_violations(cluster, False, 2).keys() >= {"reverted_edit", "repeated_commit", "partial_transaction"}
 
 
 def create_edit(name: str, started_at: float, version: int | None, **fields: Any) -> Edit:

@@ -4,6 +4,6 @@
 - **How it showed:** during 600 simultaneous misses of 1 MB rows, the origin reached 4.2 GB and reads of small rows timed out.
 - **Cause:** a query took about 128 keys before any size was known, timed out, and moved the table to its slow queue. Replies of reads in progress also ignored their connection's backlog, until the origin closed it.
 - **Fix:** the statement computes one value per step and stops after 1 MiB. Incomplete reads run again with the reply limit of 16 MiB, behind new reads and with the fewest keys first, and are refused as `UNAVAILABLE` after 2 s. Values that wait for a round or for a slow connection are limited too.
-- **Remainder:** an origin refuses all reads of a connection that has a backlog of replies, also those of small rows (`test_burst_of_large_misses_leaves_small_row_readable`, as an expected failure).
+- **Later fix:** an origin refused all reads of a connection that had a backlog of replies, also those of small rows. It cannot know a size before the read, so it now reads and drops only a large reply; small replies have their own 4 MiB (`ReplyBacklog`; `test_burst_of_large_misses_leaves_small_row_readable`). A dropped reply wastes its database read.
 - **Test:** `LargeReadIT`.
 - **Cost:** a read above 1 MiB fetches its first values twice.

@@ -389,15 +389,35 @@ class CommitTest {
     assertThat(cluster.awaitResult(successor).position()).isEqualTo(cluster.database.position);
   }
 
+  @Test
+  void sendsNoCommitWhoseTimeoutPassedInGatewayQueue() {
+    enableCommitPipelining();
+    long position = cluster.database.position;
+
+    CompletableFuture<Receipt> result =
+        commitWithOptions(
+            Transaction.builder().delete("a").build(),
+            CommitOptions.ofQueuedCommit(null, Duration.ofMinutes(1).toNanos()));
+
+    assertThat(cluster.awaitFailure(result)).isInstanceOf(UnavailableException.class);
+    assertThat(cluster.database.position).isEqualTo(position);
+  }
+
   private CompletableFuture<Receipt> commitAfterInputEnd(
       Transaction transaction, RequestId predecessorId) {
+    return commitWithOptions(
+        transaction, new CommitOptions(/* ordersKeys= */ false, predecessorId, () -> true));
+  }
+
+  private CompletableFuture<Receipt> commitWithOptions(
+      Transaction transaction, CommitOptions options) {
     var future = new CompletableFuture<Receipt>();
     client
         .getEngine()
         .commit(
             client.getEngine().openSession(),
             transaction.request,
-            new CommitOptions(/* ordersKeys= */ false, predecessorId, () -> true),
+            options,
             new ResultCallback<>() {
               @Override
               public void onResult(Receipt receipt) {

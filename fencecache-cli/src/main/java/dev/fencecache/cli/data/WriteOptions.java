@@ -36,9 +36,10 @@ final class WriteOptions {
 
   /** Commits {@code value}, or a delete if it is null, and prints the version. */
   void commitWrite(byte @Nullable [] value, Console console) {
-    Transaction transaction = createTransaction(Key.of(key).getBytes(), value).build();
+    Transaction.Builder transaction = createTransaction(Key.of(key).getBytes(), value);
     try (FenceCacheClient client = clientOptions.connect(Permission.COMMIT)) {
-      long version = client.commit(transaction).getVersion();
+      // The permit keeps a commit that outlives this process from reverting the next command's.
+      long version = client.commit(transaction.permit(client.drawPermit()).build()).getVersion();
       if (json) {
         console.printJsonLine(new Output(key, version));
       } else {

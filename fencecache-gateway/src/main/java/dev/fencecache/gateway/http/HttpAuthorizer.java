@@ -55,8 +55,9 @@ final class HttpAuthorizer {
   private static boolean needsCommitPermission(HttpRequest request) {
     return request.method().equals(HttpMethod.PUT)
         || request.method().equals(HttpMethod.DELETE)
-        || HttpRouter.hasPath(request, CommitRoutes.COMMIT_PATH)
-        || HttpRouter.hasPath(request, CommitRoutes.PERMITS_PATH);
+        || (request.method().equals(HttpMethod.POST)
+            && (HttpRouter.hasPath(request, CommitRoutes.COMMIT_PATH)
+                || HttpRouter.hasPath(request, CommitRoutes.PERMITS_PATH)));
   }
 
   private static String findCredential(HttpHeaders headers) {

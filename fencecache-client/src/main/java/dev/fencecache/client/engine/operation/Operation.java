@@ -89,7 +89,8 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
     if (nowNanos - getDeadlineNanos() < 0) {
       resume();
     } else {
-      waitReason = "the client's event loop was blocked, or its process was paused";
+      waitReason =
+          "the call waited behind earlier commands, or the client's event loop was blocked or paused";
     }
   }
 
