@@ -124,7 +124,7 @@ BEGIN
   IF NOT EXISTS (
     SELECT FROM pg_index WHERE indrelid = table_ids[1] AND indisunique AND indisvalid
        AND (indimmediate OR NOT source.is_writable) AND (indpred IS NULL OR NOT source.had_primary_key)
-       AND (indkey::int2[])[:indnkeyatts - 1] <@ key_numbers) THEN
+       AND (indkey::int2[])[:indnkeyatts - 1] OPERATOR(pg_catalog.<@) key_numbers) THEN
     facts := facts || format('!%s has no unique index on columns=%s', subject,
                              source.fixed_columns || source.sort_columns);
   END IF;
