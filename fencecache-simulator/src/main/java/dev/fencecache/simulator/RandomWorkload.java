@@ -80,6 +80,10 @@ final class RandomWorkload {
             });
   }
 
+  boolean isStopped() {
+    return stopped;
+  }
+
   void stop() {
     stopped = true;
   }
@@ -206,7 +210,7 @@ final class RandomWorkload {
     return new Write(key, choices.drawChance(deletePercent) ? null : value, Write.ANY_VERSION);
   }
 
-  private static boolean isRunning(SimulatedClient client) {
+  static boolean isRunning(SimulatedClient client) {
     return client.getProcess().isAlive() && !client.getProcess().isPaused();
   }
 

@@ -48,11 +48,14 @@ public final class Simulation {
     cluster.getLinks().addInterceptor(trace);
     cluster.getLinks().addInterceptor(messageCounter);
     configureLinks(cluster.getLinks(), new Choices(random.split()));
+    var permitWorkload = new PermitWorkload(cluster, new Choices(random.split()), workload);
     network.setMaxTaskCount(MAX_TASKS_PER_PROCESS * cluster.getProcessIds().size());
 
     InvariantViolationException violation = null;
     try {
+      permitWorkload.start();
       runPhases(cluster, workload, injector);
+      permitWorkload.checkEdits();
     } catch (InvariantViolationException e) {
       violation = e;
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
@@ -61,6 +64,7 @@ public final class Simulation {
     }
 
     Map<String, Long> counts = cluster.collectCounts();
+    counts.putAll(permitWorkload.getCounts());
     counts.putAll(injector.getCounts());
     counts.putAll(messageCounter.getCounts());
     counts.put("simulation database " + plan.database().name().toLowerCase(Locale.ROOT), 1L);

@@ -62,6 +62,9 @@ class SimulationTest {
             "client bypass_reads_total",
             "client rejected_answers_total",
             "client history_changes_total",
+            "permit copies committed",
+            "permit copies SupersededException",
+            "permit copies PermitExpiredException",
             "primary floor_probes_total",
             "primary refusals_total reason overloaded",
             "replica replica_snapshot_copies_total");

@@ -8,6 +8,7 @@ import dev.fencecache.simulatedruntime.database.CommittedWrite;
 import dev.fencecache.simulatedruntime.database.SimulatedHistory;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -162,6 +163,10 @@ public final class AnswerChecker {
 
   private List<CommittedWrite> getWrites(long historyId, Key key) {
     return getHistory(historyId).getWrites(key);
+  }
+
+  Collection<SimulatedHistory> getHistories() {
+    return histories.values();
   }
 
   SimulatedHistory getHistory(long historyId) {

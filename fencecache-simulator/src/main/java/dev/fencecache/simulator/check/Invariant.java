@@ -6,6 +6,8 @@ public enum Invariant {
   ACKNOWLEDGED_WRITE_IS_COMMITTED,
   /** A commit that fails with any error but an unknown outcome never takes effect. */
   REFUSED_WRITE_IS_NOT_COMMITTED,
+  /** P1: an edit under a permit commits at most once, whole, and never after a later edit. */
+  LATER_EDIT_IS_NOT_REVERTED,
   /** P1: every answer is a state that the database committed, with that state's version. */
   ANSWER_IS_COMMITTED,
   /** P2: no read misses a write older than 5 s, its {@code maxStaleness} or its reported age. */

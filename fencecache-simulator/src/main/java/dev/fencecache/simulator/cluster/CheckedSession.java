@@ -11,6 +11,7 @@ import dev.fencecache.client.engine.read.ReadOutcome;
 import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
+import dev.fencecache.client.exception.SupersededException;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
@@ -98,8 +99,15 @@ public final class CheckedSession {
   /** Commits {@code writes}; {@code callback} receives the error, if any. */
   public void commitWrites(List<Write> writes, Consumer<Optional<FenceCacheException>> callback) {
     RandomGenerator random = client.getProcess().getRandom();
-    var transaction =
-        new TransactionRequest(new RequestId(random.nextLong(), random.nextLong()), writes);
+    commitTransaction(
+        new TransactionRequest(new RequestId(random.nextLong(), random.nextLong()), writes),
+        callback);
+  }
+
+  /** Like {@link #commitWrites}. Other calls may send the same transaction if it has a permit. */
+  public void commitTransaction(
+      TransactionRequest transaction, Consumer<Optional<FenceCacheException>> callback) {
+    List<Write> writes = transaction.writes();
     var call = new PendingCall();
     var receiver =
         new ResultCallback<Receipt>() {
@@ -113,7 +121,9 @@ public final class CheckedSession {
           @Override
           public void onFailure(FenceCacheException error) {
             recordError(error);
-            if (!(error instanceof CommitOutcomeUnknownException)) {
+            if (transaction.findPermit() == null
+                ? !(error instanceof CommitOutcomeUnknownException)
+                : error instanceof SupersededException) {
               checker.recordRefusedCommit(writes);
             }
             call.complete();

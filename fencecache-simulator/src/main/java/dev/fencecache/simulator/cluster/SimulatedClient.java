@@ -2,11 +2,16 @@ package dev.fencecache.simulator.cluster;
 
 import dev.fencecache.client.engine.ClientEngine;
 import dev.fencecache.client.engine.freshness.SessionState;
+import dev.fencecache.client.engine.operation.ResultCallback;
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.simulatedruntime.SimulatedNetwork;
 import dev.fencecache.simulatedruntime.SimulatedProcess;
 import dev.fencecache.simulator.check.AnswerChecker;
 import dev.fencecache.simulator.check.SessionChecker;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** One incarnation of a client process. */
 public final class SimulatedClient {
@@ -41,6 +46,25 @@ public final class SimulatedClient {
 
   public CheckedSession openSession() {
     return wrapSession(engine.openSession());
+  }
+
+  /** Passes a new permit to {@code receiver}, unless the draw fails. */
+  public void drawPermit(Consumer<Permit> receiver) {
+    pendingCallCount++;
+    engine.drawPermits(
+        1,
+        new ResultCallback<>() {
+          @Override
+          public void onResult(List<Permit> permits) {
+            pendingCallCount--;
+            receiver.accept(permits.getFirst());
+          }
+
+          @Override
+          public void onFailure(FenceCacheException error) {
+            pendingCallCount--;
+          }
+        });
   }
 
   ClientEngine getEngine() {

@@ -21,6 +21,7 @@ import dev.fencecache.simulatedruntime.SimulatedProcess;
 import dev.fencecache.simulator.check.AnswerChecker;
 import dev.fencecache.simulator.check.Invariant;
 import dev.fencecache.simulator.check.InvariantViolationException;
+import dev.fencecache.simulator.check.PermitChecker;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -184,6 +185,10 @@ public final class SimulatedCluster {
     var counts = new TreeMap<>(endedProcessCounts);
     getProcessIds().forEach(id -> findProcess(id).ifPresent(process -> addCounts(process, counts)));
     return counts;
+  }
+
+  public PermitChecker createPermitChecker() {
+    return new PermitChecker(answers);
   }
 
   public void checkRefusedWrites() {

@@ -1,0 +1,109 @@
+package dev.fencecache.simulator.check;
+
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Permit;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.simulatedruntime.database.CommittedWrite;
+import dev.fencecache.simulatedruntime.database.SimulatedHistory;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks {@link Invariant#LATER_EDIT_IS_NOT_REVERTED} in the database's own record of its writes.
+ * It orders edits by the simulation's true time, and not by their permits' numbers.
+ */
+public final class PermitChecker {
+  /**
+   * A transaction under a permit that was drawn between two times.
+   *
+   * @param writes the last one is to a key that no other transaction names, and so marks the commit
+   */
+  public record Edit(Permit permit, long drawStartNanos, long drawEndNanos, List<Write> writes) {
+    Key getMarkerKey() {
+      return writes.getLast().key();
+    }
+  }
+
+  /** Identifies a commit within a history. */
+  private record Commit(long position, long committedAtNanos) {
+    static Commit of(CommittedWrite write) {
+      return new Commit(write.position(), write.committedAtNanos());
+    }
+  }
+
+  private final AnswerChecker answers;
+  private final List<Edit> edits = new ArrayList<>();
+
+  public PermitChecker(AnswerChecker answers) {
+    this.answers = answers;
+  }
+
+  public void addEdit(Edit edit) {
+    edits.add(edit);
+  }
+
+  /** Checks every commit of every added edit, in each history. */
+  public void checkEdits() {
+    for (SimulatedHistory history : answers.getHistories()) {
+      var editsByCommit = new HashMap<Commit, Edit>();
+      for (Edit edit : edits) {
+        history
+            .getWrites(edit.getMarkerKey())
+            .forEach(marker -> editsByCommit.put(Commit.of(marker), edit));
+      }
+      edits.forEach(edit -> checkEdit(edit, history, editsByCommit));
+    }
+  }
+
+  private void checkEdit(Edit edit, SimulatedHistory history, Map<Commit, Edit> editsByCommit) {
+    List<CommittedWrite> markers = history.getWrites(edit.getMarkerKey());
+    if (markers.isEmpty()) {
+      return;
+    }
+    if (markers.size() > 1) {
+      throw createViolation(edit, "has commit_count=" + markers.size());
+    }
+    if (answers.getHistory(edit.permit.historyId()).getWrites(edit.getMarkerKey()).isEmpty()) {
+      throw createViolation(edit, "has committed in the later historyId=" + history.getHistoryId());
+    }
+    Commit commit = Commit.of(markers.getFirst());
+    edit.writes.forEach(write -> checkWrite(edit, commit, write, history, editsByCommit));
+  }
+
+  private static void checkWrite(
+      Edit edit,
+      Commit commit,
+      Write write,
+      SimulatedHistory history,
+      Map<Commit, Edit> editsByCommit) {
+    for (CommittedWrite committed : history.getWrites(write.key())) {
+      Commit otherCommit = Commit.of(committed);
+      if (otherCommit.equals(commit)) {
+        if (Arrays.equals(committed.value(), write.value())) {
+          return;
+        }
+      } else if (isLater(otherCommit, editsByCommit.get(otherCommit), edit)) {
+        throw createViolation(
+            edit,
+            "has reverted the write to key=%s at position=%d"
+                .formatted(write.key(), committed.position()));
+      }
+    }
+    throw createViolation(edit, "has committed without its write to key=" + write.key());
+  }
+
+  /** A write without a permit is ordered when it is applied. */
+  private static boolean isLater(Commit commit, @Nullable Edit committedEdit, Edit edit) {
+    return (committedEdit == null ? commit.committedAtNanos : committedEdit.drawStartNanos)
+        > edit.drawEndNanos;
+  }
+
+  private static InvariantViolationException createViolation(Edit edit, String detail) {
+    return new InvariantViolationException(
+        Invariant.LATER_EDIT_IS_NOT_REVERTED, "permit=" + edit.permit.format() + " " + detail);
+  }
+}
