@@ -14,8 +14,9 @@ from harness import Cluster
 STORE_DIRECTORY = Path(__file__).parent / "stores"
 
 
-def read_snapshots(nodes_directory: Path) -> dict[Path, bytes]:
-    return {path: path.read_bytes() for path in nodes_directory.glob("*/raft/*/sm/snapshot-*")}
+def read_format_version(snapshot: Path) -> int:
+    """Returns the first byte of the second frame. A frame is a length, a block and a checksum."""
+    return snapshot.read_bytes()[len(snapshot.name) + 12]
 
 
 @pytest.mark.parametrize("archive_name", ["leader-stopped-first.tar.xz", "shift-in-memory.tar.xz"])
@@ -27,10 +28,11 @@ def test_upgrade_refuses_store_whose_served_state_is_unknown(cluster: Cluster, a
         shutil.rmtree(raft_directory)
     with tarfile.open(STORE_DIRECTORY / archive_name) as archive:
         archive.extractall(nodes_directory)
-    snapshots = read_snapshots(nodes_directory)
 
     result = cluster.run_command("up", check=False)
 
     assert result.returncode != 0
     assert "`fencecache backup` with the earlier release" in result.stderr
-    assert snapshots and read_snapshots(nodes_directory) == snapshots
+    # A member may save a new snapshot of its own state, which the earlier release must be able to open.
+    assert {read_format_version(path) for path in nodes_directory.glob("*/raft/*/sm/snapshot-*")} == {2}
+    assert not list(nodes_directory.glob("*/diverged-*"))
