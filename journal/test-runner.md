@@ -16,8 +16,23 @@ CI took 31 to 34 minutes on 32 cores, most of which stayed idle. Maven built and
 
 The risk of concurrency is a test that misses a deadline for lack of CPU. So a job declares its cores, at most one starts every 0.4 s, and none starts while the CPUs are over 70% busy.
 
+## Measurements
+
+One partial run on the shared machine, at a load average of 30 to 130 and with up to 42% of CPU time stolen, so all figures are high:
+
+| Stage | Jobs | Sum of wall times | CPU time | Longest job |
+|---|---|---|---|---|
+| Build | 1 | 30 s | 83 s | |
+| Linters | 5 | 265 s | 575 s | Java, 249 s |
+| Models | 1 | 115 s | 516 s | |
+| Unit tests | 12 | 466 s | 831 s | The simulator, 98 s |
+| Integration tests, without the last dozen | 93 | 3,592 s | 6,139 s | `StoreScenarioIT`, 377 s |
+
+CPU time bounds the run. `SharedSecretsIT` took 91 s of it on 32 CPUs and 101 s on two, so a small machine does no less work.
+
 ## Wrong guesses
 
 - The tests of the shaded jars need a class path that only Failsafe composes, so they first ran inside the build. Within minutes one of them found a class loader leak, timed out twice, and kept every other test from starting. They are now a job that runs Maven in a copy.
 - `-DskipTests` does not skip integration tests in Failsafe 3.6.1. The build now stops at `package`.
+- Process ids repeat across namespaces, so JVMs collided in `/tmp/hsperfdata_root` and printed a warning to standard output. Each job now has its own.
 - The load limit starved runs on a machine that other work kept busy. `--cores` therefore turns it off.
