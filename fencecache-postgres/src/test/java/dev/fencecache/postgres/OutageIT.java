@@ -2,6 +2,7 @@ package dev.fencecache.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.failover.FailoverMode;
 import dev.fencecache.postgres.failover.Instance;
@@ -48,6 +49,19 @@ class OutageIT extends PostgresFixture {
     TestOrigin.waitUntil(
         () -> lockCount.updateAndGet(_ -> queryLong(connection, SENDER_LOCK_COUNT_QUERY)) >= 0);
     assertThat(lockCount).hasValue(0);
+  }
+
+  /** REINDEX holds this lock while it waits for the readers of the table's indexes. */
+  @Test
+  void answersProbesWhileHistoryIsLockedAgainstWrites() throws Exception {
+    installTable("product");
+    TestOrigin origin = startPrimaryOrigin();
+    LogPosition start = origin.probe();
+    beginTransaction("LOCK fencecache.history IN SHARE MODE");
+
+    runSql("DELETE FROM product WHERE id = 1");
+
+    assertThat(origin.listInvalidations(start)).containsExactly("product:1");
   }
 
   @Test

@@ -220,7 +220,7 @@ class SynchronousCommitIT extends PostgresFixture {
     assertThat(describeDeployment()).contains("a failover loses no acknowledged commit");
 
     startStandby();
-    waitUntil(() -> countSenders("true") == 2);
+    waitForSenders("replay_lsn IS NOT NULL", 2);
     assertThat(describeDeployment()).contains("can lose acknowledged commits unless");
 
     server.changeSetting("synchronous_standby_names", "");
