@@ -28,6 +28,7 @@ final class ConstructedHistory {
       new Row(ID, new Table(WORKLOAD).computeInitialValueHash(ID), FIRST_HISTORY, 1);
   static final Row NOT_FOUND = createDelete(LogRecord.NO_VERSION);
 
+  private final Workload workload;
   private final RunLogs logs;
   private final List<Request.Commit> schedule = new ArrayList<>();
   private final List<LogRecord> clientRecords = new ArrayList<>();
@@ -36,6 +37,11 @@ final class ConstructedHistory {
   private boolean plainSql;
 
   ConstructedHistory(Path directory) {
+    this(directory, WORKLOAD);
+  }
+
+  ConstructedHistory(Path directory, Workload workload) {
+    this.workload = workload;
     logs = new RunLogs(directory);
   }
 
@@ -120,7 +126,7 @@ final class ConstructedHistory {
     writeLog(logs.getAuditLog(), auditRecords);
     writeLog(logs.getFinalStateLog(), finalRecords);
     return Checker.checkLogs(
-        WORKLOAD,
+        workload,
         schedule.stream(),
         logs,
         new CheckSettings(List.of(0), faultLog, exactPositions, true, 0));

@@ -85,6 +85,20 @@ class WorkloadParserTest {
           'cache'}          | 'primary_group'}, 'wipe': true  | at most one member
           'cache'}          | 'cache', 'range': [0.5, 0.2]}   | range must be [from, to]
           'start_s': 1      | 'start_s': 20                   | after the end of the run
+          'name': 'test',   | ``                              | name is required
+          'name': 'test'    | 'name': 7                       | name=7 must be a string
+          'name': 'main'    | 'name': null                    | phases[0].name=null must be a string
+          'op': 'read',     | ``                              | phases[0].streams.traffic.op is required
+          'seed': 1,        | 'seed': 1, 'scale': 0,          | scale=0.0 must be above 0
+          'row_count': 1000 | 'row_count': 1e12               | keyspace.row_count=1.0E12 must be
+          'faults': [       | 'warmup': 1, 'faults': [        | phases[0].warmup=1 must be true or false
+          'faults': [       | 'faults': [null,                | phases[0].faults[0]=null must be a JSON object
+          'uniform'         | 'uniform', 'batch_size': 5      | batch_size=5 must be a list
+          'uniform'         | 'uniform', 'changed_bytes': 8   | changed_bytes is not supported
+          'read'            | 'write', 'changed_bytes': 7     | traffic.changed_bytes=7 must be from 8
+          'read'            | 'write', 'max_key_rate_hz': 0.5 | traffic.max_key_rate_hz=0.5 is too low
+          'role': 'cache'   | 'range': [0, 1]                 | target.role is required without zone
+          'role': 'cache'   | 'zone': 0                       | target.zone needs a zone_count above 1
           """)
   void rejectsInvalidFieldsByName(String original, String replacement, String expectedMessage) {
     JsonNode document =
@@ -95,6 +109,44 @@ class WorkloadParserTest {
     assertThatThrownBy(() -> WorkloadParser.parseWorkload(document, Overrides.NONE))
         .isInstanceOf(InvalidWorkloadException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "changed_bytes": 64, "delete  | "delete                  | seller_feeds.changed_bytes must be 64
+          "zone": "without_primary"}    | "zone": 3}               | target.zone=3 must be with_primary
+          "type": "network_delay", "target": {"zone": "without_primary", "role": "cache"}, "start_s": 0, "duration_s": 15, "delay_ms": 30 | "type": "host_loss", "target": {"zone": 0}, "start_s": 0, "duration_s": 15 | within 10 s of another host_loss
+          """)
+  void rejectsInconsistentZonesAndChangedBytes(
+      String original, String replacement, String expectedMessage) throws IOException {
+    JsonNode document =
+        TestWorkloads.parseDocument(
+            Files.readString(WORKLOAD_DIRECTORY.resolve("marketplace.json"))
+                .replace(original, replacement));
+
+    assertThatThrownBy(() -> WorkloadParser.parseWorkload(document, Overrides.NONE))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void acceptsAnIntegerInExponentialNotation() {
+    JsonNode document =
+        TestWorkloads.parseDocument(
+            TestWorkloads.createText(TestWorkloads.READ_STREAM, "")
+                .replace("'row_count': 1000", "'row_count': 3e3"));
+
+    assertThat(WorkloadParser.parseWorkload(document, Overrides.NONE).keyspace().rowCount())
+        .isEqualTo(3000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 2", "1, 2", "2, 1"})
+  void selectsTheHighestZoneWithoutThePrimary(int primaryZone, int expectedZone) {
+    assertThat(new Selector(null, 0, 1, Selector.WITHOUT_PRIMARY).resolveZone(primaryZone, 3))
+        .isEqualTo(expectedZone);
   }
 
   @Test
