@@ -5,7 +5,6 @@ import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.workload.generator.LoadGenerator;
 import dev.fencecache.workload.monitor.TcpSockets.Socket;
 import java.net.InetSocketAddress;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ZoneTraffic {
   private static final String METRIC = "cross_zone_bytes_total";
+  private static final String ALL_BYTES_METRIC = "connection_bytes_total";
   private static final Set<String> STORE_ROLES =
       Set.of(MemberConfig.formatRole(Role.PRIMARY_GROUP), MemberConfig.formatRole(Role.REPLICA));
 
@@ -43,15 +43,15 @@ public final class ZoneTraffic {
   /** Returns the bytes between zones per value byte returned, or null if either is not known. */
   public static @Nullable Double computeShare(ValueTable counters) {
     double valueBytes = counters.sumMetric(LoadGenerator.VALUE_BYTES_METRIC);
-    double[] byteCounts =
+    double crossZoneBytes =
         counters.getGroups().values().stream()
             .flatMap(group -> group.entrySet().stream())
             .filter(counter -> counter.getKey().startsWith(METRIC))
             .mapToDouble(Map.Entry::getValue)
-            .toArray();
-    return valueBytes == 0 || byteCounts.length == 0
+            .sum();
+    return valueBytes == 0 || counters.sumMetric(ALL_BYTES_METRIC) == 0
         ? null
-        : Arrays.stream(byteCounts).sum() / valueBytes;
+        : crossZoneBytes / valueBytes;
   }
 
   /** Declares a port of {@code role} that is in the zone of the process {@code id}. */
@@ -80,11 +80,11 @@ public final class ZoneTraffic {
       long previousCount = countedBytes.getOrDefault(key, 0L);
       // A lower count is that of a new connection between the same addresses.
       long increase = socket.byteCount() - (socket.byteCount() < previousCount ? 0 : previousCount);
-      increases.mergeValue(
-          owner.role(),
-          METRIC + "{to=" + listener.role() + "}",
-          isCounted(owner, listener) ? (double) increase : 0,
-          Double::sum);
+      increases.mergeValue(owner.role(), ALL_BYTES_METRIC, (double) increase, Double::sum);
+      if (isCounted(owner, listener)) {
+        increases.mergeValue(
+            owner.role(), METRIC + "{to=" + listener.role() + "}", (double) increase, Double::sum);
+      }
     }
     countedBytes = byteCounts;
   }
