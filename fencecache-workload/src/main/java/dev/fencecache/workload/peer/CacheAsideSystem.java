@@ -20,6 +20,7 @@ import dev.fencecache.workload.generator.SystemClient;
 import dev.fencecache.workload.process.ManagedProcess;
 import dev.fencecache.workload.system.ClientEnvironment;
 import dev.fencecache.workload.system.MemoryBudget;
+import dev.fencecache.workload.system.ServerAddress;
 import dev.fencecache.workload.system.SystemKind;
 import dev.fencecache.workload.system.SystemUnderTest;
 import dev.fencecache.workload.traffic.Table;

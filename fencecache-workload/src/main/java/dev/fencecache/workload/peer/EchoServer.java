@@ -9,6 +9,7 @@ import dev.fencecache.launcher.config.Secrets;
 import dev.fencecache.launcher.process.JavaCommand;
 import dev.fencecache.server.admin.Json;
 import dev.fencecache.workload.format.Workload;
+import dev.fencecache.workload.system.ServerAddress;
 import dev.fencecache.workload.traffic.Table;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;

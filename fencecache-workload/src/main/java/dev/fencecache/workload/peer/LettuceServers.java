@@ -9,6 +9,7 @@ import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.Secrets;
 import dev.fencecache.workload.peer.CacheProtocol.Lookup;
 import dev.fencecache.workload.system.ClientEnvironment;
+import dev.fencecache.workload.system.ServerAddress;
 import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisChannelHandler;
 import io.lettuce.core.RedisClient;

@@ -5,7 +5,6 @@ import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.generator.SystemClient;
-import dev.fencecache.workload.peer.ServerAddress;
 import dev.fencecache.workload.process.ManagedProcess;
 
 /** A cache in front of the run's database. */

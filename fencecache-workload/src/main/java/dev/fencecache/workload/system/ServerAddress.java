@@ -1,4 +1,4 @@
-package dev.fencecache.workload.peer;
+package dev.fencecache.workload.system;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
@@ -32,12 +32,12 @@ public record ServerAddress(String id, String host, int port, String certificate
     }
   }
 
-  static void writeList(Deployment deployment, List<ServerAddress> servers) {
+  public static void writeList(Deployment deployment, List<ServerAddress> servers) {
     FileOperations.replaceFile(
         deployment.configFile().resolveSibling(FILE_NAME), Json.formatIndented(servers));
   }
 
-  Member toMember() {
+  public Member toMember() {
     return new Member(id, Role.CACHE, host, port);
   }
 }
