@@ -2,15 +2,18 @@
 
 import time
 from collections.abc import Callable
+from typing import TypeVar
+
+Result = TypeVar("Result")
 
 
-def wait_until(condition: Callable[[], object], description: str, timeout_s: float = 90) -> None:
-    """Polls `condition`, which counts as false while it raises OSError."""
+def wait_until(condition: Callable[[], Result | None], description: str, timeout_s: float = 90) -> Result:
+    """Returns the first true result of `condition`, which counts as false while it raises OSError."""
     deadline = time.monotonic() + timeout_s
     while time.monotonic() < deadline:
         try:
-            if condition():
-                return
+            if result := condition():
+                return result
         except OSError:
             pass
         time.sleep(0.1)

@@ -9,11 +9,9 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Permit;
-import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.RequestKind;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
-import dev.fencecache.core.text.Utf8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -69,7 +67,7 @@ public final class Transaction {
    */
   public static final class Builder {
     private final List<Write> writes = new ArrayList<>();
-    private @Nullable RequestId requestId;
+
     private @Nullable Permit permit;
 
     private Builder() {}
@@ -139,21 +137,6 @@ public final class Transaction {
       return this;
     }
 
-    /** Sets the request id. By default each transaction gets a new one. */
-    public Builder requestId(UUID id) {
-      requestId = new RequestId(id.getMostSignificantBits(), id.getLeastSignificantBits());
-      return this;
-    }
-
-    /**
-     * Derives the request id from an application's own idempotency key, as a gateway does. The text
-     * of a UUID is that UUID.
-     */
-    public Builder requestId(String idempotencyKey) {
-      requestId = RequestId.fromIdempotencyKey(Utf8.encodeText("idempotencyKey", idempotencyKey));
-      return this;
-    }
-
     /**
      * Returns the transaction.
      *
@@ -164,10 +147,7 @@ public final class Transaction {
       return new Transaction(
           permit != null
               ? new TransactionRequest(permit, writes)
-              : new TransactionRequest(
-                  requestId == null ? RequestIds.generateId() : requestId,
-                  writes,
-                  requestId != null));
+              : new TransactionRequest(RequestIds.generateId(), writes));
     }
 
     private Builder addWrite(Key key, byte @Nullable [] value, long expectedVersion) {

@@ -1,6 +1,5 @@
 package dev.fencecache.postgres;
 
-import dev.fencecache.core.data.Limits;
 import dev.fencecache.postgres.failover.AsynchronousStandbys;
 import dev.fencecache.postgres.failover.Instance;
 import java.time.Duration;
@@ -43,7 +42,7 @@ public record PostgresSettings(
 
   public static PostgresSettings withDefaults(List<Instance> instances, double readsPerSecond) {
     return new PostgresSettings(
-        instances, readsPerSecond, Duration.ofSeconds(5), Limits.CHOSEN_REQUEST_ID_RETENTION);
+        instances, readsPerSecond, Duration.ofSeconds(5), Duration.ofMinutes(10));
   }
 
   public PostgresSettings withConfigurationCheck(ConfigurationCheck check) {

@@ -10,9 +10,6 @@ public final class Limits {
   public static final int MAX_TRANSACTION_ROW_COUNT = 10_000;
   public static final int MAX_TRANSACTION_BYTES = 16 * 1024 * 1024;
 
-  /** A database keeps each request id that a caller chose for at least this long. */
-  public static final Duration CHOSEN_REQUEST_ID_RETENTION = Duration.ofMinutes(10);
-
   /** No process starts an attempt of a commit that it has held for longer, since ids expire. */
   public static final Duration MAX_COMMIT_ATTEMPT_AGE = Duration.ofSeconds(30);
 

@@ -1,16 +1,11 @@
 package dev.fencecache.core.data;
 
-import java.nio.charset.StandardCharsets;
 import java.util.UUID;
-import java.util.regex.Pattern;
 
 /** Identifies a transaction across retries, so that it commits at most once. */
 public record RequestId(long high, long low) {
   /** The result of {@link #getGeneratedSecond} for an id that has no time. */
   public static final long NO_TIME = -1;
-
-  private static final Pattern UUID_SYNTAX =
-      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
   /** Precedes the time in {@code low}. Its first bits are those of no standard UUID variant. */
   private static final int TIME_MARKER = 0xFCCAC4;
@@ -20,17 +15,6 @@ public record RequestId(long high, long low) {
     long prefix = ((long) TIME_MARKER << Byte.SIZE) | Byte.toUnsignedLong(randomByte);
     return new RequestId(
         randomLong, (prefix << Integer.SIZE) | Integer.toUnsignedLong((int) (wallMillis / 1000)));
-  }
-
-  public static RequestId fromUuid(UUID uuid) {
-    return new RequestId(uuid.getMostSignificantBits(), uuid.getLeastSignificantBits());
-  }
-
-  /** Takes the text of a UUID as it is, since errors name ids by one, and hashes any other key. */
-  public static RequestId fromIdempotencyKey(byte[] key) {
-    var text = new String(key, StandardCharsets.ISO_8859_1);
-    return fromUuid(
-        UUID_SYNTAX.matcher(text).matches() ? UUID.fromString(text) : UUID.nameUUIDFromBytes(key));
   }
 
   public UUID toUuid() {

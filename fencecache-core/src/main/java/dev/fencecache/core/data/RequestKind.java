@@ -12,8 +12,5 @@ public enum RequestKind {
    * A generated id that its caller repeats. The database returns the recorded outcome, or else
    * records {@link CommitRefusals#CANCELLED}. It writes no row.
    */
-  OUTCOME_QUERY,
-
-  /** An id that the application supplied. */
-  CHOSEN
+  OUTCOME_QUERY
 }

@@ -29,10 +29,6 @@ public record TransactionRequest(
     }
   }
 
-  public TransactionRequest(RequestId requestId, List<Write> writes, boolean callerChosenId) {
-    this(requestId, writes, callerChosenId ? RequestKind.CHOSEN : RequestKind.GENERATED, null);
-  }
-
   /** Creates a transaction that {@code permit} identifies and orders. */
   public TransactionRequest(Permit permit, List<Write> writes) {
     this(permit.toRequestId(), writes, RequestKind.PERMIT, null);
@@ -40,7 +36,7 @@ public record TransactionRequest(
 
   /** Creates a transaction with a generated request id. */
   public TransactionRequest(RequestId requestId, List<Write> writes) {
-    this(requestId, writes, /* callerChosenId= */ false);
+    this(requestId, writes, RequestKind.GENERATED, null);
   }
 
   public TransactionRequest withAttempt(@Nullable CommitAttempt newAttempt) {
@@ -55,10 +51,5 @@ public record TransactionRequest(
   /** Returns the permit, or null unless the kind is {@link RequestKind#PERMIT}. */
   public @Nullable Permit findPermit() {
     return kind == RequestKind.PERMIT ? new Permit(requestId.high(), requestId.low()) : null;
-  }
-
-  /** Returns whether an earlier call can have sent the request id. */
-  public boolean callerChosenId() {
-    return kind != RequestKind.GENERATED;
   }
 }

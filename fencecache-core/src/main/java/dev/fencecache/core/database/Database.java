@@ -55,9 +55,7 @@ public interface Database {
    * every permit and edit number from before it. A write without a permit gets an edit number above
    * every permit that was drawn before it is applied.
    */
-  default void drawPermits(int count, Callback<List<Permit>> callback) {
-    callback.onFailure(RequestError.of(ErrorCode.UNSUPPORTED, "the database draws no permits"));
-  }
+  void drawPermits(int count, Callback<List<Permit>> callback);
 
   /** Returns whether this and every later primary enforces an attempt's {@code predecessorId}. */
   default boolean canOrderCommits() {

@@ -186,7 +186,6 @@ public record LogEntry(byte[] bytes) {
             case GENERATED -> 0;
             case PERMIT -> PERMIT_FLAG;
             case OUTCOME_QUERY -> QUERY_FLAG;
-            case CHOSEN -> CHOSEN_ID_FLAG;
           };
       if (transaction.attempt() != null) {
         flags |= ATTEMPT_FLAG;

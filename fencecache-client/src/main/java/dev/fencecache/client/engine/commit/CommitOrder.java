@@ -137,7 +137,7 @@ public final class CommitOrder {
     return switch (predecessor) {
       case GENERATED -> successor != RequestKind.OUTCOME_QUERY;
       case PERMIT -> successor == RequestKind.PERMIT;
-      default -> false;
+      case OUTCOME_QUERY -> false;
     };
   }
 

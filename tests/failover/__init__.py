@@ -1,0 +1,1 @@
+"""Records and checks what callers see while Patroni manages PostgreSQL through faults."""
