@@ -34,12 +34,13 @@ require_test_programs() {
   local entry
   # Each entry is COMMAND:PACKAGE.
   for entry in mvn:maven memcached:memcached openssl:openssl chromium:chromium curl:curl \
-    redis-cli:redis-tools ip:iproute2 nft:nftables strace:strace; do
+    redis-cli:redis-tools ip:iproute2 nft:nftables strace:strace patroni:patroni etcd:etcd-server; do
     PATH=$PATH:/usr/sbin require_command "${entry%:*}" "${entry#*:}"
   done
   compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || require_command initdb postgresql
   [[ -x /usr/sbin/pgbouncer ]] || require_command pgbouncer pgbouncer
   require_python_modules
+  /usr/bin/python3 -c 'import etcd' 2>/dev/null || install_packages python3-etcd
   require_valkey
   require_npm_packages fencecache-cli/src/test/redis-clients
   require_npm_packages tools/example-tests/src/test/recipes

@@ -4,6 +4,7 @@ import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.TransactionRequest;
@@ -27,6 +28,7 @@ import dev.fencecache.store.state.StoreState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +99,11 @@ public final class Replica extends StoreInstance {
 
   @Override
   public void commit(TransactionRequest transaction, Callback<Receipt> callback) {
+    callback.onFailure(createNotPrimaryError());
+  }
+
+  @Override
+  public void drawPermits(int count, Callback<List<Permit>> callback) {
     callback.onFailure(createNotPrimaryError());
   }
 
