@@ -29,11 +29,12 @@ final class CsvSource implements RowSource {
   private final CsvHeader header;
   private final @Nullable PostgresTarget target;
   private final int keyIndex;
+  private final RepeatedHeaderCheck repeatedHeaders;
   private final int requiredCellCount;
   private final @Nullable String valueColumn;
 
   CsvSource(
-      TextFile file, ColumnMapping mapping, CsvHeader header, @Nullable PostgresTarget target) {
+      TextFile file, ColumnMapping mapping, CsvHeader header, boolean singleHeader, @Nullable PostgresTarget target) {
     this.target = target;
     this.file = file;
     this.mapping = mapping;
@@ -41,6 +42,7 @@ final class CsvSource implements RowSource {
     List<String> namedColumns = header.listNamedColumns();
     int valueIndex = mapping.findValueIndex(header.lineNumber(), namedColumns);
     keyIndex = mapping.findKeyIndex(header.names());
+    repeatedHeaders = new RepeatedHeaderCheck(header, keyIndex, singleHeader);
     requiredCellCount = header.names().indexOf(namedColumns.getLast()) + 1;
     valueColumn = valueIndex == ColumnMapping.NOT_FOUND ? null : namedColumns.get(valueIndex);
   }
@@ -53,7 +55,6 @@ final class CsvSource implements RowSource {
         reader.readLine();
       }
       CSVParser parser = header.getFormat().parse(reader);
-      var repeatedHeaders = new RepeatedHeaderCheck(header, keyIndex);
       List<String> previousCells = List.of();
       for (CSVRecord record : parser) {
         List<String> cells =

@@ -90,6 +90,12 @@ public final class ImportCommand implements Callable<Integer> {
   private boolean keepLast;
 
   @Option(
+      names = "--single-header",
+      description =
+          "The CSV file has one header, so a later cell that equals the key column's name is data.")
+  private boolean singleHeader;
+
+  @Option(
       names = "--dry-run",
       description = "Validate the file and print its rows as JSON Lines. Needs no cluster.")
   private boolean dryRun;
@@ -170,7 +176,7 @@ public final class ImportCommand implements Callable<Integer> {
           .printf(
               "The header is on line %d; the lines above it are skipped%n", header.lineNumber());
     }
-    return new CsvSource(file, mapping, header, target);
+    return new CsvSource(file, mapping, header, singleHeader, target);
   }
 
   private Format inferFormat(TextFile file) throws IOException {

@@ -4,48 +4,44 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
-/** Recognizes where a further export starts in concatenated CSV files, during one pass. */
+/**
+ * Recognizes where a further export starts in concatenated CSV files. A line is a header if it
+ * starts with a byte order mark or has a cell that equals the key column's name.
+ */
 final class RepeatedHeaderCheck {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   /** After a byte order mark, the parser takes the quotes of a cell for text. */
   private static final Pattern MARKED_QUOTES = Pattern.compile("^\uFEFF\"(.*)\"$");
 
-  private static final Pattern NUMBER = Pattern.compile("-?[0-9][0-9.,]*");
-
   private final CsvHeader header;
-  private final int keyIndex;
+  private final String keyName;
+  private final boolean singleHeader;
 
-  /** By column, how many more cells had the length of the key's name than another nonzero one. */
-  private final long[] sameLengthMargins;
-
-  private boolean hasOnlyNumericKeys = true;
-
-  RepeatedHeaderCheck(CsvHeader header, int keyIndex) {
+  /** With {@code singleHeader}, a cell that equals the key column's name is data. */
+  RepeatedHeaderCheck(CsvHeader header, int keyIndex, boolean singleHeader) {
     this.header = header;
-    this.keyIndex = keyIndex;
-    sameLengthMargins = new long[header.names().size()];
+    this.singleHeader = singleHeader;
+    keyName = header.names().get(keyIndex);
   }
 
   /**
-   * Returns whether {@code cells} repeat the header. Throws {@link InputException} if they start an
-   * export whose rows the first header would misread.
+   * Returns whether {@code cells} repeat the header. Throws {@link InputException} for any other
+   * header.
    *
    * @param previousCells the preceding record that is not blank; empty for the first
    */
   boolean isRepeatedHeader(long lineNumber, List<String> cells, List<String> previousCells) {
-    String keyName = header.names().get(keyIndex);
     boolean hasMark = cells.getFirst().startsWith(BYTE_ORDER_MARK);
-    boolean hasNumericKey = keyIndex < cells.size() && hasDigit(cells.get(keyIndex));
-    if (!hasMark && cells.stream().noneMatch(cell -> isName(cell, keyName))) {
-      recordRow(cells, hasNumericKey);
+    if (!hasMark && (singleHeader || cells.stream().noneMatch(this::isKeyName))) {
       return false;
     }
     List<String> names = normalizeNames(cells);
-    List<String> expectedNames = normalizeNames(header.names());
-    if (names.equals(expectedNames) && !hasOtherPadding(cells)) {
+    // In a file of one column, a repeated header has the same bytes as a key.
+    if (names.equals(normalizeNames(header.names()))
+        && !hasOtherPadding(cells)
+        && (hasMark || names.size() > 1)) {
       if (header.lineNumber() > 1
           && names.size() > 1
           && normalizeNames(previousCells).size() == 1) {
@@ -53,63 +49,15 @@ final class RepeatedHeaderCheck {
             lineNumber,
             "the line above this repeated header looks like a title; import each export separately");
       }
-      if (names.size() == 1 && !hasMark && (previousCells.isEmpty() || !hasOnlyNumericKeys)) {
-        throw new InputException(
-            lineNumber,
-            "this line can be a repeated header or a key; delete it, or if it is a key, rename the column on line %d and pass --key-column"
-                .formatted(header.lineNumber()));
-      }
       return true;
     }
-    // One cell that equals the key column's name can be data, such as "id" among country codes.
-    long sharedCount =
-        names.stream()
-            .distinct()
-            .filter(name -> !name.isEmpty() && expectedNames.contains(name))
-            .count();
-    boolean interruptsNumericKeys =
-        keyIndex < Math.min(cells.size(), previousCells.size())
-            && hasDigit(previousCells.get(keyIndex))
-            && !hasNumericKey
-            && (hasOnlyNumericKeys || isName(cells.get(keyIndex), keyName));
-    if (hasMark || (sharedCount > 1 && !hasNumericKey) || interruptsNumericKeys) {
-      throw new InputException(
-          lineNumber,
-          "another export starts here, whose first line differs from the header on line %d; import each export separately"
-              .formatted(header.lineNumber()));
-    }
-    if (!hasNumericKey && hasUnexpectedKeyName(cells) && !hasKeyAndNumber(cells)) {
-      throw new InputException(
-          lineNumber,
-          "this line may be the header of another export, since it has the cell \"%s\"; import each export separately, or if it is a row, rename the key's column on line %d and pass --key-column"
-              .formatted(keyName, header.lineNumber()));
-    }
-    recordRow(cells, hasNumericKey);
-    return false;
-  }
-
-  private void recordRow(List<String> cells, boolean hasNumericKey) {
-    hasOnlyNumericKeys &= hasNumericKey;
-    int nameLength = header.names().get(keyIndex).length();
-    for (int index = 0; index < Math.min(cells.size(), sameLengthMargins.length); index++) {
-      if (!cells.get(index).isEmpty()) {
-        sameLengthMargins[index] += cells.get(index).length() == nameLength ? 1 : -1;
-      }
-    }
-  }
-
-  /** Returns whether the key's name is in a column that does not hold codes of its length. */
-  private boolean hasUnexpectedKeyName(List<String> cells) {
-    String keyName = header.names().get(keyIndex);
-    return IntStream.range(0, Math.min(cells.size(), sameLengthMargins.length))
-        .anyMatch(index -> sameLengthMargins[index] <= 0 && isName(cells.get(index), keyName));
-  }
-
-  /** Returns whether a cell is a number and the key's cell is not the name of its column. */
-  private boolean hasKeyAndNumber(List<String> cells) {
-    return keyIndex < cells.size()
-        && !isName(cells.get(keyIndex), header.names().get(keyIndex))
-        && cells.stream().anyMatch(cell -> NUMBER.matcher(cell.strip()).matches());
+    throw new InputException(
+        lineNumber,
+        hasMark
+            ? "another export starts here, whose first line differs from the header on line %d; import each export separately"
+                .formatted(header.lineNumber())
+            : "this line may be the header of another export, since it has the cell \"%s\"; import each export separately, or pass --single-header if line %d is the only header"
+                .formatted(keyName, header.lineNumber()));
   }
 
   private boolean hasOtherPadding(List<String> cells) {
@@ -121,14 +69,10 @@ final class RepeatedHeaderCheck {
     return !header.padded() && CsvHeader.isPadded(line, delimiter);
   }
 
-  private static boolean isName(String cell, String name) {
+  private boolean isKeyName(String cell) {
     // The length spares large cells the regular expression, and leaves room for padding.
-    return cell.length() < name.length() + 64
-        && ColumnMapping.stripSpace(cell).equalsIgnoreCase(name);
-  }
-
-  private static boolean hasDigit(String key) {
-    return key.chars().anyMatch(Character::isDigit);
+    return cell.length() < keyName.length() + 64
+        && ColumnMapping.stripSpace(cell).equalsIgnoreCase(keyName);
   }
 
   /** Returns the cells in lower case, without surrounding space and trailing empty cells. */

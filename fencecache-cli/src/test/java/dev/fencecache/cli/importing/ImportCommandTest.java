@@ -80,11 +80,11 @@ class ImportCommandTest {
         Arguments.of(
             "{\"id\":1,\"value\":5,\"unit\":\"kg\"}\n{\"id\":2,\"value\":7}\n",
             "line 2: only some records"),
-        Arguments.of("id,name,price\na,Pan,2\nid,price,name\nb,3,Pot\n", "line 3: another export"),
-        Arguments.of("id,name\n1,Pan\nname,id\nPot,2\n", "line 3: another export"),
-        Arguments.of("id,name\na,Pot\n1,Pan\nid,cost\n2,3\n", "line 4: another export"),
-        Arguments.of("id,name\n1,Pan\nid,cost\n2,3\n", "line 3: another export"),
-        Arguments.of("id,name\na,Pan\nid, name\nb, Pot\n", "line 3: another export"),
+        Arguments.of("id,name,price\na,Pan,2\nid,price,name\nb,3,Pot\n", "line 3: this line may be the header"),
+        Arguments.of("id,name\n1,Pan\nname,id\nPot,2\n", "line 3: this line may be the header"),
+        Arguments.of("id,name\na,Pot\n1,Pan\nid,cost\n2,3\n", "line 4: this line may be the header"),
+        Arguments.of("id,name\n1,Pan\nid,cost\n2,3\n", "line 3: this line may be the header"),
+        Arguments.of("id,name\na,Pan\nid, name\nb, Pot\n", "line 3: this line may be the header"),
         Arguments.of("id,name\na,Pan\n\uFEFFsku,cost\nb,3\n", "line 3: another export"),
         Arguments.of(
             "id,title\nlamp,Lamp\nid,price\ndesk,3\n", "line 3: this line may be the header"),
@@ -92,8 +92,11 @@ class ImportCommandTest {
             "id,title\nlamp,Lamp\nprice,ID\n3,desk\n", "line 3: this line may be the header"),
         Arguments.of("id,title\nlamp,Lamp\nid,2026\n", "line 3: this line may be the header"),
         Arguments.of("id,title\nid,price\ndesk,3\n", "line 2: this line may be the header"),
-        Arguments.of("id\na\nid\nb\n", "line 3: this line can be a repeated header or a key"),
-        Arguments.of("id,\nID,\n1,\n", "line 2: this line can be a repeated header or a key"),
+        Arguments.of("id,name\nde,German\nfr,French\nid,script\nel,Greek\n", "line 4: this line may be the header"),
+        Arguments.of("id,name\n1,Pan\n2026,id\n", "line 3: this line may be the header"),
+        Arguments.of("id\n1\nid\na\n", "line 3: this line may be the header"),
+        Arguments.of("id\na\nid\nb\n", "line 3: this line may be the header"),
+        Arguments.of("id,\nID,\n1,\n", "line 2: this line may be the header"),
         Arguments.of("May,\nid,name\n1,Pan\nJune,\nid,name\n2,Pot\n", "line 5: the line above"),
         Arguments.of("key,value\n4.01e+012,1\n", "line 2: key=4.01e+012 is a number"),
         Arguments.of("{\"id\":1}\n{\"id\":2,\"key\":\"C major\"}\n", "line 2: only some records"),
@@ -163,10 +166,9 @@ class ImportCommandTest {
         .isEqualTo(Map.of("1", "{\"id\":\"1\",\"a, b\":\"  7\"}"));
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"id\n1\nid\na\n", "id\na\n\uFEFFid\n1\n"})
-  void skipsUnambiguousRepeatedHeaderOfOneColumn(String text) throws IOException {
-    assertThat(parseRows(importText(text, UTF_8))).containsOnlyKeys("1", "a");
+  @Test
+  void skipsRepeatedHeaderOfOneColumnAfterByteOrderMark() throws IOException {
+    assertThat(parseRows(importText("id\na\n\uFEFFid\n1\n", UTF_8))).containsOnlyKeys("1", "a");
   }
 
   @Test
@@ -189,24 +191,18 @@ class ImportCommandTest {
         .isEqualTo(Map.of("DE", "{\"value\":\"DE\",\"label\":\"Germany\"}"));
   }
 
-  @Test
-  void keepsRowWhoseCellEqualsTheKeyColumnName() throws IOException {
-    assertThat(parseRows(importText("id,value\nde,German\nid,Indonesian\n7,id\n", UTF_8)))
-        .isEqualTo(Map.of("de", "German", "id", "Indonesian", "7", "id"));
-  }
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,value\nde,German\nid,Indonesian\n7,id\n",
+        "id,value\nalice,US\nbob7,DE\nputri,ID\n",
+        "key,title,stock\nlamp,Lamp,2\nspare,Key,7\npot,Pot,1\n",
+        "id\nde\nid\nfr\n"
+      })
+  void keepsCellThatEqualsTheKeyColumnNameOnlyWithSingleHeader(String text) throws IOException {
+    importText(text, UTF_8).assertError(2, "--single-header");
 
-  @Test
-  void keepsCountryCodeIdAmongTextKeysOfWhichSomeHaveDigits() throws IOException {
-    assertThat(parseRows(importText("id,value\nalice,US\nbob7,DE\nputri,ID\n", UTF_8)))
-        .isEqualTo(Map.of("alice", "US", "bob7", "DE", "putri", "ID"));
-  }
-
-  @Test
-  void keepsRowWithKeyNameAndNumber() throws IOException {
-    assertThat(parseRows(importText("id,country,price\nputri,ID,3.50\nalice,US,4\n", UTF_8)))
-        .containsOnlyKeys("putri", "alice");
-    assertThat(parseRows(importText("key,title,stock\nlamp,Lamp,2\nspare,Key,7\n", UTF_8)))
-        .containsOnlyKeys("lamp", "spare");
+    assertThat(parseRows(importText(text, UTF_8, "--single-header"))).hasSize(3);
   }
 
   @Test
