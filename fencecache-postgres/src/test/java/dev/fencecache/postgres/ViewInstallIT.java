@@ -15,6 +15,7 @@ import dev.fencecache.postgres.schema.ViewSuggester;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -176,7 +177,7 @@ class ViewInstallIT extends ViewFixture {
   void suggestsFileThatInstalls() throws SQLException {
     installTable("seller");
 
-    var suggestion = ViewSuggester.suggestViews(connection, "product");
+    var suggestion = ViewSuggester.suggestViews(connection, "product", Map.of("product", List.of("*"), "public.seller", List.of("*"), "variant", List.of("*"), "price_label", List.of("*")));
     new Installer(connection).installViews(ViewFile.parseViews(suggestion.json().getBytes(UTF_8)));
 
     assertThat(readExpanded(startPrimaryOrigin(), "product_by_slug:lamp"))
@@ -186,6 +187,36 @@ class ViewInstallIT extends ViewFixture {
         .singleElement()
         .asString()
         .contains("product_by_seller_id", "CREATE INDEX");
+  }
+
+  @Test
+  void suggestsOnlyIncludedTablesAndColumns() throws SQLException {
+    runSql("CREATE TABLE basket (id integer PRIMARY KEY)");
+
+    var suggestion =
+        ViewSuggester.suggestViews(
+            connection,
+            "product",
+            Map.of("product", List.of("title"), "seller", List.of("name"), "basket", List.of("*")));
+    new Installer(connection).installViews(ViewFile.parseViews(suggestion.json().getBytes(UTF_8)));
+
+    assertThat(suggestion.json()).doesNotContain("iban", "variant", "slug", "basket");
+    assertThat(readExpanded(startPrimaryOrigin(), "product_page:42"))
+        .contains("Lamp", "Acme")
+        .doesNotContain("secret", "L-1");
+    assertThat(String.join("\n", suggestion.notes()))
+        .contains("columns iban of table=seller", "--include 'variant=", "table=basket, since no");
+  }
+
+  @Test
+  void suggestsOnlyThePrimaryKeyByDefault() throws SQLException {
+    assertThat(ViewSuggester.suggestViews(connection, "product", Map.of()).json())
+        .isEqualToIgnoringWhitespace(
+            "{\"views\": {\"product_page\": {\"table\": \"product\", \"columns\": [\"id\"]}}}");
+    assertThatThrownBy(
+            () ->
+                ViewSuggester.suggestViews(connection, "product", Map.of("seller", List.of("nam"))))
+        .hasMessageContaining("table=seller has no column=nam");
   }
 
   private DefinitionCheck.Report checkDefinitions() throws SQLException {

@@ -22,6 +22,8 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -181,18 +183,25 @@ public final class PostgresCommand {
               paramLabel = "TABLE",
               required = true,
               description = "The table whose rows are the pages, named as in SQL.")
-          String tableName) {
+          String tableName,
+      @Option(
+              names = "--include",
+              paramLabel = "TABLE=COLUMN,...",
+              description =
+                  "A table and those of its columns that readers may see, or * for all. Repeatable. Nothing else but keys is suggested.")
+          @Nullable Map<String, String> includes) {
+    var columnsByTable = new LinkedHashMap<String, List<String>>();
+    if (includes != null) {
+      includes.forEach((table, columns) -> columnsByTable.put(table, List.of(columns.split(",", -1))));
+    }
     runAction(
         target,
         connection -> {
-          ViewSuggester.Suggestion suggestion = ViewSuggester.suggestViews(connection, tableName);
+          ViewSuggester.Suggestion suggestion = ViewSuggester.suggestViews(connection, tableName, columnsByTable);
           console.printLine("%s", suggestion.json());
           suggestion
               .notes()
               .forEach(note -> console.getErr().println(Console.escapeControlCharacters(note)));
-          console
-              .getErr()
-              .println("The file lists every column. Remove those that readers must not see.");
         });
   }
 

@@ -12,16 +12,20 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives a first file of views from a table's foreign keys and unique indexes. It leaves out each
- * part that the installer would refuse, and notes why.
+ * Derives a first file of views from a table's foreign keys and unique indexes. Every reader can
+ * read every view, so the file shows only the tables and columns that the caller includes, and their
+ * keys. It notes what it leaves out, which includes each part that the installer would refuse.
  */
 public final class ViewSuggester {
+  private static final List<String> ALL_COLUMNS = List.of("*");
   private static final int EMBED_LIMIT = 100;
   private static final int LIST_LIMIT = 24;
 
@@ -61,44 +65,107 @@ public final class ViewSuggester {
   private final ObjectNode views = JsonNodeFactory.instance.objectNode();
   private final Set<String> usedViewNames = new HashSet<>();
   private final Map<ObjectNode, String> namesByReferencedView = new HashMap<>();
-  private final List<String> notes = new ArrayList<>();
+  private final Set<String> notes = new LinkedHashSet<>();
 
-  private ViewSuggester(Connection connection, String tableName) throws SQLException {
+  /** By the table's name as {@code regclass} prints it. */
+  private final Map<String, List<String>> includedColumns = new LinkedHashMap<>();
+
+  private final Set<String> reachedTables = new HashSet<>();
+
+  private ViewSuggester(
+      Connection connection, String tableName, Map<String, List<String>> columnsByTable)
+      throws SQLException {
     this.connection = connection;
     this.rootTable = tableName;
     this.root = new TableInspector(connection, tableName);
+    for (Map.Entry<String, List<String>> entry : columnsByTable.entrySet()) {
+      var table = new TableInspector(connection, entry.getKey());
+      List<String> names =
+          entry.getValue().equals(ALL_COLUMNS) ? table.listStoredColumnNames() : entry.getValue();
+      // getColumn rejects an unknown name.
+      names.forEach(table::getColumn);
+      includedColumns.put(normalizeTableName(entry.getKey()), names);
+    }
     // Installing a view under an existing name would replace it.
     for (Definition installed : TableCatalog.load(connection).definitions()) {
       usedViewNames.add(installed.keyPrefix().replaceFirst(":.*", ""));
     }
   }
 
-  /** Suggests a page for the table whose SQL name is {@code tableName}, with lookups and lists. */
-  public static Suggestion suggestViews(Connection connection, String tableName)
+  /**
+   * Suggests a page for the table whose SQL name is {@code tableName}, with lookups and lists.
+   *
+   * @param columnsByTable by SQL name, the tables that readers may see and their columns; {@code *}
+   *     stands for all columns
+   */
+  public static Suggestion suggestViews(
+      Connection connection, String tableName, Map<String, List<String>> columnsByTable)
       throws SQLException {
-    var suggester = new ViewSuggester(connection, tableName);
+    var suggester = new ViewSuggester(connection, tableName, columnsByTable);
     suggester.addViews();
-    return new Suggestion(wrapViews(suggester.views).toPrettyString(), suggester.notes);
+    return new Suggestion(
+        wrapViews(suggester.views).toPrettyString(), List.copyOf(suggester.notes));
   }
 
   private void addViews() throws SQLException {
     root.defineKey(root.getPrimaryKey());
     String pageName = reserveViewName(root.getTable().name() + "_page");
-    ObjectNode page = createRows(rootTable, root.listStoredColumnNames());
+    List<String> columnNames = selectColumns(rootTable, root);
+    reachedTables.add(normalizeTableName(rootTable));
+    ObjectNode page = createRows(rootTable, columnNames);
     views.set(pageName, page);
     var fieldNames = new HashSet<>(root.listColumnNames());
     addReferences(page, fieldNames, List.of());
     for (Row foreignKey : listForeignKeys("parent", rootTable)) {
-      if (foreignKey.getStrings("key").equals(root.getPrimaryKey())) {
+      if (foreignKey.getStrings("key").equals(root.getPrimaryKey())
+ && reachTable(foreignKey.getString("child"))) {
         addEmbed(pageName, page, fieldNames, foreignKey);
       }
     }
     for (Row index : Sql.queryRows(connection, UNIQUE_QUERY, rootTable)) {
-      addLookup(pageName, index.getStrings("columns"), false);
+      addLookup(pageName, columnNames, index.getStrings("columns"), false);
     }
     for (Row foreignKey : listForeignKeys("child", rootTable)) {
-      addLookup(pageName, foreignKey.getStrings("columns"), true);
+      addLookup(pageName, columnNames, foreignKey.getStrings("columns"), true);
     }
+    includedColumns.keySet().stream()
+        .filter(name -> !reachedTables.contains(name))
+        .forEach(
+            name ->
+                notes.add(
+                    "Left out: table=%s, since no foreign key links it to table=%s or an embedded table"
+                        .formatted(name, rootTable)));
+  }
+
+  /** Returns whether a table that a foreign key leads to is included. Notes one that is not. */
+  private boolean reachTable(String tableName) {
+    reachedTables.add(tableName);
+    boolean isIncluded = includedColumns.containsKey(tableName);
+    if (!isIncluded) {
+      notes.add(
+          "Left out: table=%1$s. To add it, pass --include '%1$s=COLUMN,...'".formatted(tableName));
+    }
+    return isIncluded;
+  }
+
+  /** Returns the primary key and the included columns of a table, and notes the others. */
+  private List<String> selectColumns(String tableName, TableInspector table) throws SQLException {
+    var visibleNames = new HashSet<>(table.findPrimaryKey());
+    visibleNames.addAll(includedColumns.getOrDefault(normalizeTableName(tableName), List.of()));
+    List<String> storedNames = table.listStoredColumnNames();
+    List<String> omittedNames =
+        storedNames.stream().filter(name -> !visibleNames.contains(name)).toList();
+    if (!omittedNames.isEmpty()) {
+      notes.add(
+          "Left out: the columns %1$s of table=%2$s. Name those that readers may see in --include '%2$s=COLUMN,...'"
+              .formatted(String.join(",", omittedNames), tableName));
+    }
+    return storedNames.stream().filter(visibleNames::contains).toList();
+  }
+
+  private String normalizeTableName(String tableName) throws SQLException {
+    return Sql.queryRow(connection, "SELECT to_regclass(?)::text AS name", tableName)
+        .getString("name");
   }
 
   private void addEmbed(String pageName, ObjectNode page, Set<String> fieldNames, Row foreignKey)
@@ -116,7 +183,7 @@ public final class ViewSuggester {
       embed.set(
           "columns",
           createArray(
-              child.listStoredColumnNames().stream().filter(name -> !on.contains(name)).toList()));
+              selectColumns(childName, child).stream().filter(name -> !on.contains(name)).toList()));
       addReferences(embed, new HashSet<>(child.listColumnNames()), on);
       page.withObjectProperty("embed").set(reserveName(fieldNames, child.getTable().name()), embed);
     }
@@ -126,7 +193,7 @@ public final class ViewSuggester {
       throws SQLException {
     for (Row foreignKey : listForeignKeys("child", rows.get("table").textValue())) {
       List<String> on = foreignKey.getStrings("columns");
-      String viewName = on.equals(skippedColumns) ? null : addReferencedView(foreignKey);
+      String viewName = on.equals(skippedColumns) || !reachTable(foreignKey.getString("parent")) ? null : addReferencedView(foreignKey);
       if (viewName != null) {
         String stem = on.getFirst().replaceFirst("(?<=.)(_id|Id)$", "");
         rows.withObjectProperty("reference")
@@ -148,7 +215,7 @@ public final class ViewSuggester {
       return null;
     }
     var parent = new TableInspector(connection, parentName);
-    view.set("columns", createArray(parent.listStoredColumnNames()));
+    view.set("columns", createArray(selectColumns(parentName, parent)));
     if (key.equals(parent.findPrimaryKey())) {
       view.remove("key");
     }
@@ -158,13 +225,17 @@ public final class ViewSuggester {
     return name;
   }
 
-  private void addLookup(String pageName, List<String> key, boolean isList) throws SQLException {
+  private void addLookup(String pageName, List<String> columnNames, List<String> key, boolean isList) throws SQLException {
+    // A lookup would let readers test the values of a column that the page leaves out.
+    if (!columnNames.containsAll(key)) {
+      return;
+    }
     ObjectNode view = createRows(rootTable, root.getPrimaryKey()).set("key", createArray(key));
     if (isList) {
       // Whole pages could exceed the limits of an expansion.
       view.put("list", true)
           .put("limit", LIST_LIMIT)
-          .set("columns", createArray(root.listStoredColumnNames()));
+          .set("columns", createArray(columnNames));
     } else {
       view.putObject("reference")
           .putObject(reserveName(new HashSet<>(root.getPrimaryKey()), "page"))
