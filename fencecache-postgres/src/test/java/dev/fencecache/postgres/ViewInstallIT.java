@@ -177,7 +177,19 @@ class ViewInstallIT extends ViewFixture {
   void suggestsFileThatInstalls() throws SQLException {
     installTable("seller");
 
-    var suggestion = ViewSuggester.suggestViews(connection, "product", Map.of("product", List.of("*"), "public.seller", List.of("*"), "variant", List.of("*"), "price_label", List.of("*")));
+    var suggestion =
+        ViewSuggester.suggestViews(
+            connection,
+            "product",
+            Map.of(
+                "product",
+                List.of("*"),
+                "public.seller",
+                List.of("*"),
+                "variant",
+                List.of("*"),
+                "price_label",
+                List.of("*")));
     new Installer(connection).installViews(ViewFile.parseViews(suggestion.json().getBytes(UTF_8)));
 
     assertThat(readExpanded(startPrimaryOrigin(), "product_by_slug:lamp"))

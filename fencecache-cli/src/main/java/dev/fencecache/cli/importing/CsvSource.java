@@ -34,7 +34,11 @@ final class CsvSource implements RowSource {
   private final @Nullable String valueColumn;
 
   CsvSource(
-      TextFile file, ColumnMapping mapping, CsvHeader header, boolean singleHeader, @Nullable PostgresTarget target) {
+      TextFile file,
+      ColumnMapping mapping,
+      CsvHeader header,
+      boolean singleHeader,
+      @Nullable PostgresTarget target) {
     this.target = target;
     this.file = file;
     this.mapping = mapping;

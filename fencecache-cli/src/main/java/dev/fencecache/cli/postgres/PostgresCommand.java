@@ -17,13 +17,13 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -192,12 +192,14 @@ public final class PostgresCommand {
           @Nullable Map<String, String> includes) {
     var columnsByTable = new LinkedHashMap<String, List<String>>();
     if (includes != null) {
-      includes.forEach((table, columns) -> columnsByTable.put(table, List.of(columns.split(",", -1))));
+      includes.forEach(
+          (table, columns) -> columnsByTable.put(table, List.of(columns.split(",", -1))));
     }
     runAction(
         target,
         connection -> {
-          ViewSuggester.Suggestion suggestion = ViewSuggester.suggestViews(connection, tableName, columnsByTable);
+          ViewSuggester.Suggestion suggestion =
+              ViewSuggester.suggestViews(connection, tableName, columnsByTable);
           console.printLine("%s", suggestion.json());
           suggestion
               .notes()

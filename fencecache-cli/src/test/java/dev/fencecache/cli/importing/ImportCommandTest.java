@@ -80,9 +80,12 @@ class ImportCommandTest {
         Arguments.of(
             "{\"id\":1,\"value\":5,\"unit\":\"kg\"}\n{\"id\":2,\"value\":7}\n",
             "line 2: only some records"),
-        Arguments.of("id,name,price\na,Pan,2\nid,price,name\nb,3,Pot\n", "line 3: this line may be the header"),
+        Arguments.of(
+            "id,name,price\na,Pan,2\nid,price,name\nb,3,Pot\n",
+            "line 3: this line may be the header"),
         Arguments.of("id,name\n1,Pan\nname,id\nPot,2\n", "line 3: this line may be the header"),
-        Arguments.of("id,name\na,Pot\n1,Pan\nid,cost\n2,3\n", "line 4: this line may be the header"),
+        Arguments.of(
+            "id,name\na,Pot\n1,Pan\nid,cost\n2,3\n", "line 4: this line may be the header"),
         Arguments.of("id,name\n1,Pan\nid,cost\n2,3\n", "line 3: this line may be the header"),
         Arguments.of("id,name\na,Pan\nid, name\nb, Pot\n", "line 3: this line may be the header"),
         Arguments.of("id,name\na,Pan\n\uFEFFsku,cost\nb,3\n", "line 3: another export"),
@@ -92,7 +95,9 @@ class ImportCommandTest {
             "id,title\nlamp,Lamp\nprice,ID\n3,desk\n", "line 3: this line may be the header"),
         Arguments.of("id,title\nlamp,Lamp\nid,2026\n", "line 3: this line may be the header"),
         Arguments.of("id,title\nid,price\ndesk,3\n", "line 2: this line may be the header"),
-        Arguments.of("id,name\nde,German\nfr,French\nid,script\nel,Greek\n", "line 4: this line may be the header"),
+        Arguments.of(
+            "id,name\nde,German\nfr,French\nid,script\nel,Greek\n",
+            "line 4: this line may be the header"),
         Arguments.of("id,name\n1,Pan\n2026,id\n", "line 3: this line may be the header"),
         Arguments.of("id\n1\nid\na\n", "line 3: this line may be the header"),
         Arguments.of("id\na\nid\nb\n", "line 3: this line may be the header"),

@@ -39,7 +39,9 @@ class ViewCommandsIT extends DatabaseFixture {
         .assertError(ExitCodes.USAGE, "views.json");
     Files.writeString(
         file,
-        CommandResult.runCommand("postgres", "suggest", url, "--table=product", "--include=seller=name").assertSuccess());
+        CommandResult.runCommand(
+                "postgres", "suggest", url, "--table=product", "--include=seller=name")
+            .assertSuccess());
     CommandResult.runCommand("postgres", "install", url, "--views", file).assertSuccess();
 
     try (var cluster = startCluster("--gateways=0");

@@ -9,7 +9,6 @@ import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,8 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Derives a first file of views from a table's foreign keys and unique indexes. Every reader can
- * read every view, so the file shows only the tables and columns that the caller includes, and their
- * keys. It notes what it leaves out, which includes each part that the installer would refuse.
+ * read every view, so the file shows only the tables and columns that the caller includes, and
+ * their keys. It notes what it leaves out, which includes each part that the installer would
+ * refuse.
  */
 public final class ViewSuggester {
   private static final List<String> ALL_COLUMNS = List.of("*");
@@ -118,7 +118,7 @@ public final class ViewSuggester {
     addReferences(page, fieldNames, List.of());
     for (Row foreignKey : listForeignKeys("parent", rootTable)) {
       if (foreignKey.getStrings("key").equals(root.getPrimaryKey())
- && reachTable(foreignKey.getString("child"))) {
+          && reachTable(foreignKey.getString("child"))) {
         addEmbed(pageName, page, fieldNames, foreignKey);
       }
     }
@@ -183,7 +183,9 @@ public final class ViewSuggester {
       embed.set(
           "columns",
           createArray(
-              selectColumns(childName, child).stream().filter(name -> !on.contains(name)).toList()));
+              selectColumns(childName, child).stream()
+                  .filter(name -> !on.contains(name))
+                  .toList()));
       addReferences(embed, new HashSet<>(child.listColumnNames()), on);
       page.withObjectProperty("embed").set(reserveName(fieldNames, child.getTable().name()), embed);
     }
@@ -193,7 +195,10 @@ public final class ViewSuggester {
       throws SQLException {
     for (Row foreignKey : listForeignKeys("child", rows.get("table").textValue())) {
       List<String> on = foreignKey.getStrings("columns");
-      String viewName = on.equals(skippedColumns) || !reachTable(foreignKey.getString("parent")) ? null : addReferencedView(foreignKey);
+      String viewName =
+          on.equals(skippedColumns) || !reachTable(foreignKey.getString("parent"))
+              ? null
+              : addReferencedView(foreignKey);
       if (viewName != null) {
         String stem = on.getFirst().replaceFirst("(?<=.)(_id|Id)$", "");
         rows.withObjectProperty("reference")
@@ -225,7 +230,9 @@ public final class ViewSuggester {
     return name;
   }
 
-  private void addLookup(String pageName, List<String> columnNames, List<String> key, boolean isList) throws SQLException {
+  private void addLookup(
+      String pageName, List<String> columnNames, List<String> key, boolean isList)
+      throws SQLException {
     // A lookup would let readers test the values of a column that the page leaves out.
     if (!columnNames.containsAll(key)) {
       return;
@@ -233,9 +240,7 @@ public final class ViewSuggester {
     ObjectNode view = createRows(rootTable, root.getPrimaryKey()).set("key", createArray(key));
     if (isList) {
       // Whole pages could exceed the limits of an expansion.
-      view.put("list", true)
-          .put("limit", LIST_LIMIT)
-          .set("columns", createArray(columnNames));
+      view.put("list", true).put("limit", LIST_LIMIT).set("columns", createArray(columnNames));
     } else {
       view.putObject("reference")
           .putObject(reserveName(new HashSet<>(root.getPrimaryKey()), "page"))
