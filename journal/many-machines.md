@@ -25,7 +25,7 @@ All 43,471 came from the read-back after the run, and none from the 65.7 million
 
 The audit now ends at a probe taken after the read-back. The rerun had the same workload and fault plan, warned that writes were indeed still committing, and passed.
 
-That explanation is less certain than it seemed. A member that restarted with a long log [applied entries twice](../CHANGELOG.md#fixed-lost-data-and-wrong-answers), which reverts rows and shifts versions, and this run restarted members with far more log than that needs. The defect would also have shown in answers during the run, and in older versions, so the audit remains the likelier cause of the 43,471. The one lost write cannot be assigned to either without the logs.
+That explanation is less certain than it seemed. A member that restarted with a long log [applied entries twice](bugs), which reverts rows and shifts versions, and this run restarted members with far more log than that needs. The defect would also have shown in answers during the run, and in older versions, so the audit remains the likelier cause of the 43,471. The one lost write cannot be assigned to either without the logs.
 
 ## A replica with an outdated member list
 
