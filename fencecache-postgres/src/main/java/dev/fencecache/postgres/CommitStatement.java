@@ -172,7 +172,10 @@ final class CommitStatement {
              fencecache.has_unrecorded_keys(), (SELECT id FROM fencecache.history) AS history_id
       """;
 
-  private static final String READ_COMMITTED_SQL = Sql.wrapInTransaction(SQL);
+  /** A user's trigger can have deferred another one until COMMIT. */
+  private static final String END_SQL = "; SELECT fencecache.use_role_settings()";
+
+  private static final String READ_COMMITTED_SQL = Sql.wrapInTransaction(SQL + END_SQL);
 
   private CommitStatement() {}
 
@@ -257,7 +260,7 @@ final class CommitStatement {
                 planned ->
                     decodeOutcome(results.get(2).get(planned.transactionIndex)) == Outcome.APPLIED)
             .toList();
-    Row recorded = results.getLast().getFirst();
+    Row recorded = results.get(4).getFirst();
     long[] indirectKeyHashes =
         recorded.isTrue("has_unrecorded_keys")
             ? null
@@ -296,7 +299,7 @@ final class CommitStatement {
     return Sql.wrapInLockedSnapshot(
         isolationLevel,
         "SET LOCAL lock_timeout = %s; %s".formatted(lockTimeoutMillis, locks.lockStatements()),
-        SQL + locks.checkStatement());
+        SQL + locks.checkStatement() + END_SQL);
   }
 
   /**

@@ -26,7 +26,7 @@ public final class DeploymentCheck {
   private static final String SERVER_QUERY =
       Sql.wrapInTransaction(
           """
-      SELECT (pg_control_system()).system_identifier || '/' || current_database() AS database,
+      SELECT concat((pg_control_system()).system_identifier, '/', current_database()) AS database,
              current_setting('fsync')::boolean AS has_fsync,
              current_setting('autovacuum')::boolean AS has_autovacuum,
              current_setting('hot_standby_feedback')::boolean AS has_feedback,
@@ -133,7 +133,7 @@ public final class DeploymentCheck {
       if (InstanceStatus.needsConfirmation(connection)) {
         addFinding(Severity.ERROR, Problem.UNCONFIRMED.getDescription());
       }
-      checkGrowth(Sql.queryRow(connection, GROWTH_QUERY));
+      checkGrowth(Sql.queryInTransaction(connection, GROWTH_QUERY).getFirst());
     } else if (tableNames.isEmpty()) {
       addFinding(Severity.ERROR, "no table is installed; run \"fencecache postgres install\"");
     }

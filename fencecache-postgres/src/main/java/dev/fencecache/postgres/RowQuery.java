@@ -515,7 +515,6 @@ final class RowQuery {
                         : ""),
             "lock_timeout=" + statementLockTimeout.toMillis(),
             "statement_timeout=" + statementTimeout.toMillis(),
-            "search_path=pg_catalog",
             // The fetched values must not spill to a temporary file.
             "work_mem=32MB",
             // Every instance must print a version of a row as the same bytes.

@@ -47,7 +47,7 @@ final class RowSizes {
       return Sql.queryRow(
               connection,
               Sql.wrapInTransaction(
-                  query, "lock_timeout=2", "statement_timeout=1s", "search_path=pg_catalog"),
+                  query, "lock_timeout=2", "statement_timeout=1s"),
               (Object) primaryKeys.toArray(new String[0]))
           .getLongs("sizes");
     } catch (SQLException e) {

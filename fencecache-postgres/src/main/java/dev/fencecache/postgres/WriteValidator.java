@@ -44,12 +44,14 @@ public final class WriteValidator implements AutoCloseable {
   /** The lock timeout is below the default deadlock_timeout, so the application's writers win. */
   private static final String APPLY_SQL =
       """
+      SELECT fencecache.use_own_settings();
       SELECT set_config('lock_timeout', '300ms', true), set_config('jit', 'off', true),
              set_config('enable_seqscan', 'off', true);
       SELECT fencecache.validate_writes(
                array_agg(jsonb_populate_record(NULL::fencecache.api_write, to_jsonb(w)) ORDER BY ordinality))
         FROM (SELECT *, 0 AS step, -1 AS expected_version
-                FROM unnest(?::text[], ?::text[], ?::bytea[]) WITH ORDINALITY w (key_prefix, primary_key, value)) w
+                FROM unnest(?::text[], ?::text[], ?::bytea[]) WITH ORDINALITY w (key_prefix, primary_key, value)) w;
+      SELECT fencecache.use_role_settings()
       """;
 
   private static final String BLOCKED_SESSION_QUERY =
@@ -112,7 +114,7 @@ public final class WriteValidator implements AutoCloseable {
     Map<String, Column> columns = columnsByPrefix.get(table.keyPrefix());
     if (columns == null) {
       columns = new HashMap<>();
-      for (Row row : Sql.queryRows(connection, COLUMN_QUERY, table.table().toSql())) {
+      for (Row row : queryCatalog(COLUMN_QUERY, table.table().toSql())) {
         columns.put(
             row.getString("name"), new Column(row.isTrue("is_nullable"), row.isTrue("is_json")));
       }
@@ -152,7 +154,7 @@ public final class WriteValidator implements AutoCloseable {
         firstCallNanos = lastCallNanos;
       }
       lockedRowCount += writes.size();
-      if (Sql.queryRow(connection, ADVISORY_LOCK_QUERY).isTrue("fills_half")) {
+      if (queryCatalog(ADVISORY_LOCK_QUERY).getFirst().isTrue("fills_half")) {
         releaseLocks();
       }
       return null;
@@ -252,16 +254,25 @@ public final class WriteValidator implements AutoCloseable {
     }
   }
 
+  /** Runs {@code query} in the open transaction, without the role's {@code search_path}. */
+  private List<Row> queryCatalog(String query, Object... parameters) throws SQLException {
+    return Sql.runStatements(
+            connection,
+            "SELECT fencecache.use_own_settings(); %s; SELECT fencecache.use_role_settings()"
+                .formatted(query),
+            parameters)
+        .get(1);
+  }
+
   private boolean isBlockingOtherSession() throws SQLException {
-    return !Sql.queryRows(connection, BLOCKED_SESSION_QUERY).isEmpty();
+    return !queryCatalog(BLOCKED_SESSION_QUERY).isEmpty();
   }
 
   private boolean isIndependentOfEarlierWrites(
       SQLException failure, List<TableCatalog.RowAddress> addresses) throws SQLException {
     if (Sql.hasState(failure, "23503")) {
       return writtenTables.size() == 1
-          && Sql.queryRows(
-                  connection, SELF_REFERENCE_QUERY, addresses.getFirst().table().table().toSql())
+          && queryCatalog(SELF_REFERENCE_QUERY, addresses.getFirst().table().table().toSql())
               .isEmpty();
     }
     // Data exceptions, NOT NULL and CHECK constraints.

@@ -31,7 +31,7 @@ final class PoolerReservation {
           """);
   private static final String TARGET_QUERY =
       Sql.wrapInTransaction(
-          "SELECT current_database() || '@' || extract(epoch FROM pg_postmaster_start_time()) AS target");
+          "SELECT concat(current_database(), '@', extract(epoch FROM pg_postmaster_start_time())) AS target");
   private static final Duration TARGET_CHECK_TIMEOUT = Duration.ofSeconds(10);
   private static final ScopedValue<Connection> RESERVED_CONNECTION = ScopedValue.newInstance();
 

@@ -28,6 +28,17 @@ public final class Sql {
           "plan_cache_mode=force_generic_plan");
 
   /**
+   * Has the effect of {@code fencecache.use_own_settings}, which need not be installed. One {@code
+   * search_path} for all transactions also keeps the cached plans valid.
+   */
+  private static final String OWN_SETTING_CALLS =
+      """
+      pg_catalog.set_config('fencecache.role_search_path', pg_catalog.current_setting('search_path'), true),
+      pg_catalog.set_config('fencecache.role_quoting', pg_catalog.current_setting('quote_all_identifiers'), true),
+      pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true),
+      pg_catalog.set_config('quote_all_identifiers', 'off', true)""";
+
+  /**
    * A backend that waits for a synchronous standby does not notice that its client has gone.
    * Without a cancellation before the socket timeout, such backends would use up {@code
    * max_connections}.
@@ -95,9 +106,38 @@ public final class Sql {
     return queryRows(connection, sql, parameters).getFirst();
   }
 
+  /** Returns the rows of {@code query} in {@link #wrapInTransaction}, which a failure also ends. */
+  public static List<Row> queryInTransaction(
+      Connection connection, String query, Object... parameters) throws SQLException {
+    try {
+      return queryRows(connection, wrapInTransaction(query), parameters);
+    } catch (SQLException e) {
+      if (!connection.isClosed()) {
+        runStatements(connection, "ROLLBACK");
+      }
+      throw e;
+    }
+  }
+
+  /**
+   * Returns the qualified name of the relation that {@code name} denotes in the role's {@code
+   * search_path}, or null.
+   */
+  public static @Nullable String resolveRelation(Connection connection, String name)
+      throws SQLException {
+    return queryRow(
+            connection,
+            """
+            SELECT identity FROM pg_catalog.pg_identify_object(
+              'pg_catalog.pg_class'::pg_catalog.regclass, pg_catalog.to_regclass(?), 0)
+            """,
+            name)
+        .findString("identity");
+  }
+
   /**
    * Wraps {@code statements} in a READ COMMITTED transaction. Its settings end with it, so a
-   * transaction pooler can share the connection.
+   * transaction pooler can share the connection. Its {@code search_path} has no user's schema.
    *
    * @param settings each as {@code name=value}
    */
@@ -124,10 +164,10 @@ public final class Sql {
       String isolationLevel, String statements, String... settings) {
     String setCalls =
         Stream.concat(PLANNER_SETTINGS.stream(), Stream.of(settings))
-            .map(setting -> "set_config('" + setting.replace("=", "', '") + "', true)")
-            .collect(Collectors.joining(" || "));
-    return "BEGIN ISOLATION LEVEL %s; SELECT %s; %s; COMMIT"
-        .formatted(isolationLevel, setCalls, statements);
+            .map(setting -> "pg_catalog.set_config('" + setting.replace("=", "', '") + "', true)")
+            .collect(Collectors.joining(", "));
+    return "BEGIN ISOLATION LEVEL %s; SELECT pg_catalog.concat(%s, %s); %s; COMMIT"
+        .formatted(isolationLevel, OWN_SETTING_CALLS, setCalls, statements);
   }
 
   public static String quoteIdentifier(String name) {

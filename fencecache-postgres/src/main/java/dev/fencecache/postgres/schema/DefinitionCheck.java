@@ -50,10 +50,10 @@ public final class DefinitionCheck {
       }
     }
     if (catalog.isInstalled()) {
-      Sql.queryRows(connection, OWNER_QUERY)
+      Sql.queryInTransaction(connection, OWNER_QUERY)
           .forEach(row -> report.warnings.add(row.getString("problem") + ADVICE));
       Row shadowing =
-          Sql.queryRow(connection, "SELECT fencecache.describe_shadowed_table() AS problem");
+          Sql.queryInTransaction(connection, "SELECT fencecache.describe_shadowed_table() AS problem").getFirst();
       if (!shadowing.isNull("problem")) {
         report.warnings.add(shadowing.getString("problem"));
       }
@@ -83,7 +83,7 @@ public final class DefinitionCheck {
     Row row =
         Sql.queryRow(
             connection,
-            "SELECT fencecache.find_problem(fencecache.list_facts(?)) AS problem",
+            Sql.wrapInTransaction("SELECT fencecache.find_problem(fencecache.list_facts(?)) AS problem"),
             definition.keyPrefix());
     if (!row.isNull("problem")) {
       throw new IllegalArgumentException(

@@ -57,7 +57,7 @@ final class IndexCheck {
     fixedColumns = new HashSet<>(view.key().names());
     view.selection().filters().forEach(filter -> fixedColumns.add(filter.column()));
     String name = view.table().toSql();
-    for (Row row : Sql.queryRows(connection, INDEX_QUERY, name, name)) {
+    for (Row row : Sql.queryInTransaction(connection, INDEX_QUERY, name, name)) {
       List<Row> usable =
           !row.isNull("indisunique") && holdsEveryRow(row) ? List.of(row) : List.of();
       if (row.isTrue("has_rows")) {

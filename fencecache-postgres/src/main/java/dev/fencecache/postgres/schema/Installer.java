@@ -132,7 +132,7 @@ public final class Installer {
   }
 
   private boolean hasUncachedPrefixes() throws SQLException {
-    return Sql.queryRows(
+    return Sql.queryInTransaction(
             connection,
             "SELECT encode(value, 'hex') AS value FROM fencecache.reserved_row WHERE ?::text || name = ?",
             CachedTable.RESERVED.keyPrefix(),
@@ -177,7 +177,7 @@ public final class Installer {
 
   private void checkNoDependents() throws SQLException {
     List<String> dependents =
-        Sql.queryRows(connection, DEPENDENTS_QUERY).stream()
+        Sql.queryInTransaction(connection, DEPENDENTS_QUERY).stream()
             .map(row -> row.getString("description"))
             .toList();
     if (!dependents.isEmpty()) {

@@ -98,7 +98,7 @@ public record KeyColumns(List<String> names, List<KeyType> types) {
   private String decodePart(int index) {
     return types.size() == 1
         ? "w.primary_key"
-        : "replace(replace(split_part(w.primary_key, ':', "
+        : "pg_catalog.replace(pg_catalog.replace(pg_catalog.split_part(w.primary_key, ':', "
             + (index + 1)
             + "), '%3A', ':'), '%25', '%')";
   }

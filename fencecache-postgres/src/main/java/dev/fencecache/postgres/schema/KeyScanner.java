@@ -71,7 +71,7 @@ public final class KeyScanner {
   public long estimateKeyCount() throws SQLException {
     Matcher matcher =
         ROW_ESTIMATE.matcher(
-            Sql.queryRow(connection, "EXPLAIN " + createKeyQuery()).getString("QUERY PLAN"));
+            Sql.queryInTransaction(connection, "EXPLAIN " + createKeyQuery()).getFirst().getString("QUERY PLAN"));
     return matcher.find() ? Long.parseLong(matcher.group(1)) : 0;
   }
 
@@ -88,7 +88,7 @@ public final class KeyScanner {
             .map(type -> "?::" + type.getSqlName())
             .collect(Collectors.joining(", "));
     List<Row> rows =
-        Sql.queryRows(
+        Sql.queryInTransaction(
             connection,
             "SELECT %1$s AS key, ARRAY[%2$s]::text[] AS cursor FROM (%3$s%4$s ORDER BY %2$s LIMIT %5$s) t ORDER BY %2$s"
                 .formatted(

@@ -60,7 +60,8 @@ public enum KeyType {
   /** Returns an immutable expression for the value that the canonical {@code text} denotes. */
   String createImmutableCast(String text) {
     return switch (this) {
-      case BIGINT, TEXT, UUID -> text + "::" + getSqlName();
+      case BIGINT -> text + "::bigint";
+      case TEXT, UUID -> text + "::pg_catalog." + getSqlName();
       case DATE -> "fencecache.parse_date(" + text + ")";
       case TIMESTAMPTZ -> "fencecache.parse_timestamp(" + text + ")";
     };

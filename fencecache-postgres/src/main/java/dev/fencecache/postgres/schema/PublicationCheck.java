@@ -13,7 +13,7 @@ final class PublicationCheck {
   private PublicationCheck() {}
 
   static List<String> listPublications(Connection connection) throws SQLException {
-    return Sql.queryRows(
+    return Sql.queryInTransaction(
             connection, "SELECT pubname FROM pg_publication WHERE puballtables ORDER BY 1")
         .stream()
         .map(row -> row.getString("pubname"))

@@ -25,6 +25,7 @@ final class SchemaFiles {
   /** The functions of the current format. An upgrade drops all older ones. */
   private static final List<String> FUNCTION_FILES =
       List.of(
+          "settings.sql",
           "versions.sql",
           "fingerprint.sql",
           "record.sql",

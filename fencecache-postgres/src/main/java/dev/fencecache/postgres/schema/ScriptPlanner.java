@@ -82,10 +82,7 @@ final class ScriptPlanner {
     }
     // The lock timeout bounds how long the user's statements queue behind the script.
     var parts =
-        new ArrayList<>(
-            List.of(
-                "BEGIN ISOLATION LEVEL READ COMMITTED;\nSET LOCAL lock_timeout = '2s';\n",
-                "SET LOCAL fencecache.is_own_write = 'on';\n"));
+        new ArrayList<>(List.of(SchemaFiles.readFile("begin-script.sql")));
     if (catalog.isInstalled()) {
       parts.add(Scripts.createDefinitionCheck(catalog.definitionId()));
     }
@@ -145,7 +142,7 @@ final class ScriptPlanner {
 
   private static boolean isSchemaAltered(Connection connection) throws SQLException {
     try {
-      return Sql.queryRow(connection, "SELECT fencecache.is_schema_altered()")
+      return Sql.queryInTransaction(connection, "SELECT fencecache.is_schema_altered()").getFirst()
           .isTrue("is_schema_altered");
     } catch (SQLException e) {
       if (!Sql.hasState(e, UNDEFINED_FUNCTION_STATE)) {
@@ -168,7 +165,7 @@ final class ScriptPlanner {
       // The id is a hash, so that a printed script also runs on another database in the same state.
       String json = definitions.stream().map(Definition::formatJson).toList().toString();
       parts.add(
-          "UPDATE fencecache.installation SET definition_id = '%s';\n"
+          "UPDATE fencecache.installation SET definition_id = '%s' WHERE true;\n"
               .formatted(UUID.nameUUIDFromBytes(json.getBytes(UTF_8))));
     }
     return parts;
@@ -176,7 +173,7 @@ final class ScriptPlanner {
 
   private void planTrigger(TableName table) throws SQLException {
     var function = new TriggerFunction(table, definitions);
-    Row state = Sql.queryRow(connection, TRIGGER_QUERY, table.toSql(), table.toTriggerFunction());
+    Row state = Sql.queryRow(connection, Sql.wrapInTransaction(TRIGGER_QUERY), table.toSql(), table.toTriggerFunction());
     boolean hasTable = state.isTrue("has_table");
     boolean mustDrop = !function.isNeeded() || state.isTrue("is_on_other_table");
     int statementCount = triggerStatements.size();
@@ -188,7 +185,7 @@ final class ScriptPlanner {
       List<String> columnNumbers =
           Sql.queryRow(
                   connection,
-                  COLUMN_NUMBER_QUERY,
+                  Sql.wrapInTransaction(COLUMN_NUMBER_QUERY),
                   columnNames.toArray(String[]::new),
                   table.toSql())
               .getStrings("numbers");

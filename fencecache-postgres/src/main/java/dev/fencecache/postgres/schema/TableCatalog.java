@@ -166,9 +166,11 @@ public record TableCatalog(
         Sql.queryRow(
             connection,
             """
-            SELECT parse_ident(?) AS parts, current_schemas(false)::text[] AS search_path,
-                   (SELECT nspname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-                     WHERE c.oid = to_regclass(?)) AS resolved_schema
+            SELECT pg_catalog.parse_ident(?) AS parts,
+                   pg_catalog.current_schemas(false)::pg_catalog.text[] AS search_path,
+                   (SELECT nspname FROM pg_catalog.pg_class c, pg_catalog.pg_namespace n
+                     WHERE pg_catalog.oideq(n.oid, relnamespace)
+                       AND c.oid OPERATOR(pg_catalog.=) pg_catalog.to_regclass(?)) AS resolved_schema
             """,
             name,
             name);

@@ -62,7 +62,9 @@ final class TableInspector {
   /** Inspects the table whose name in SQL is {@code name}. */
   TableInspector(Connection connection, String name) throws SQLException {
     requestedName = name;
-    List<Row> matches = Sql.queryRows(connection, TABLE_QUERY, name);
+    String qualifiedName = Sql.resolveRelation(connection, name);
+    List<Row> matches =
+        qualifiedName == null ? List.of() : Sql.queryInTransaction(connection, TABLE_QUERY, qualifiedName);
     if (matches.isEmpty()) {
       throw createError("does not exist (as in SQL, upper-case letters need double quotes)");
     }
@@ -71,7 +73,7 @@ final class TableInspector {
       throw createError(match.getString("problem"));
     }
     table = new TableName(match.getString("nspname"), match.getString("relname"));
-    columns = Sql.queryRows(connection, COLUMN_QUERY, name);
+    columns = Sql.queryInTransaction(connection, COLUMN_QUERY, table.toSql());
   }
 
   static CachedTable inspectTable(Connection connection, TableOptions options) throws SQLException {

@@ -86,7 +86,7 @@ final class ViewInspector {
                 .toList(),
             defineEmbeds(key));
     view.listSources().getFirst().columnNames().forEach(table::getColumn);
-    Sql.runStatements(
+    Sql.queryInTransaction(
         connection,
         "SELECT "
             + view.createValueExpression()

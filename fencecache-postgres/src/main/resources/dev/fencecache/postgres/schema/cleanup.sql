@@ -166,7 +166,7 @@ BEGIN
     INTO swept_keys, absent_keys
     FROM (SELECT * FROM fencecache.write_summary
            WHERE key >= prefix AND key > coalesce(cached.sweep_after_key, '')
-             AND key < prefix || repeat(U&'\+10FFFF', 256) ORDER BY key LIMIT chunk_size) swept;
+             AND key < prefix || repeat(E'\U0010FFFF', 256) ORDER BY key LIMIT chunk_size) swept;
   absent_keys := fencecache.list_absent_keys(cached, absent_keys);
   IF absent_keys <> '{}' THEN
     changed_row_count := CASE cached.definition::json ->> 'kind'

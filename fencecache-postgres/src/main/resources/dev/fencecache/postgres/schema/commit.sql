@@ -24,7 +24,8 @@ BEGIN
   DELETE FROM fencecache.deferral_marker WHERE ctid = row_id;
 END $$;
 
-CREATE OR REPLACE FUNCTION fencecache.restore_deferral() RETURNS trigger LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION fencecache.restore_deferral() RETURNS trigger
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   -- At a greater depth, one of the user's triggers has run SET CONSTRAINTS.
   IF current_setting('fencecache.deferred_names', true) <> '' AND pg_trigger_depth() = 1 THEN
@@ -75,7 +76,7 @@ BEGIN
              AND NOT pg_is_other_temp_schema(connamespace)) constraints (name, is_deferred);
   PERFORM set_config('fencecache.deferred_names', deferred_names, true);
   LOOP
-    EXECUTE format('SET CONSTRAINTS %s IMMEDIATE', constraint_names);
+    PERFORM fencecache.check_constraints(constraint_names);
     previous_command_id := command_id;
     command_id := fencecache.insert_deferral_marker(false);
     -- Triggers that wrote nothing have queued no event.
@@ -137,7 +138,7 @@ BEGIN
   IF has_deferred_triggers THEN
     PERFORM fencecache.run_deferred_triggers();
   END IF;
-  SET CONSTRAINTS ALL IMMEDIATE;
+  PERFORM fencecache.check_constraints('ALL');
   SET CONSTRAINTS ALL DEFERRED;
   IF immediate_names IS NOT NULL THEN
     EXECUTE format('SET CONSTRAINTS %s IMMEDIATE', immediate_names);
@@ -362,7 +363,7 @@ BEGIN
   IF has_deferred_triggers THEN
     PERFORM fencecache.run_deferred_triggers();
   END IF;
-  SET CONSTRAINTS ALL IMMEDIATE;
+  PERFORM fencecache.check_constraints('ALL');
   IF fencecache.has_rewritten_key(applied_writes) THEN
     IF is_shared THEN
       RAISE serialization_failure USING MESSAGE =

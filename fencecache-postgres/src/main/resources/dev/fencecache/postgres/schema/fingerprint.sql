@@ -74,7 +74,7 @@ BEGIN
     -- The trigger reads these columns by name. See describe_change.
     IF item.attname = ANY (source.column_names) THEN
       facts := facts || format(
-        CASE WHEN item.attnum || ':' || item.attname = ANY (source.trigger_columns)
+        CASE WHEN concat(item.attnum, ':', item.attname) = ANY (source.trigger_columns)
              THEN 'the catalog row of column=%I of %s#%s' ELSE 'the renumbered column=%I of %s#%s' END,
         item.attname, subject, item.row_version);
     END IF;

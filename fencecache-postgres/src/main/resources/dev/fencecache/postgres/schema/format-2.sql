@@ -1,4 +1,4 @@
-UPDATE fencecache.installation SET format_version = 2;
+UPDATE fencecache.installation SET format_version = 2 WHERE true;
 
 -- The transactions that wrote so many rows that their triggers stopped recording. A visible row
 -- changes its table's fingerprint, until an "every key" batch deletes it.

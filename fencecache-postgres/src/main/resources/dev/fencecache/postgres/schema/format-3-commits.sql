@@ -5,7 +5,8 @@ ALTER TABLE fencecache.request RENAME committed_at TO expires_at;
 UPDATE fencecache.request
    SET expires_at = expires_at + interval '10 minutes',
        -- The versions are now those of the receipt.
-       versions = ARRAY(SELECT unnest(versions) + version_base FROM fencecache.history);
+       versions = ARRAY(SELECT unnest(versions) + version_base FROM fencecache.history)
+ WHERE true;
 
 -- The conditions of a stage are checked after the writes of all earlier stages.
 ALTER TYPE fencecache.api_write ADD ATTRIBUTE stage integer, ADD ATTRIBUTE request_retention interval;
@@ -20,7 +21,9 @@ CREATE TABLE fencecache.unlisted_standby (
 
 -- The identity now includes the database's OID.
 UPDATE fencecache.history
-   SET database_identity = database_identity || ':' || (SELECT oid FROM pg_database WHERE datname = current_database());
+   SET database_identity = database_identity || ':'
+                           || (SELECT oid::text FROM pg_database WHERE datname = current_database())
+ WHERE true;
 
 -- The ancestors of the history, newest first, each with the last position that it shares.
 ALTER TABLE fencecache.history

@@ -1,4 +1,4 @@
-UPDATE fencecache.installation SET format_version = 3;
+UPDATE fencecache.installation SET format_version = 3 WHERE true;
 
 -- Exceeds every version of the tables and views that were uninstalled.
 ALTER TABLE fencecache.installation ADD version_floor bigint NOT NULL DEFAULT 0;

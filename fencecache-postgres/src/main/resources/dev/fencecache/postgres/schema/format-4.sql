@@ -1,4 +1,4 @@
-UPDATE fencecache.installation SET format_version = 4;
+UPDATE fencecache.installation SET format_version = 4 WHERE true;
 
 -- A copy of the schema without its data must draw even numbers too.
 ALTER SEQUENCE fencecache.write_number START WITH 2;

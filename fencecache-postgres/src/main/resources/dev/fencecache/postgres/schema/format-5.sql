@@ -1,9 +1,9 @@
-UPDATE fencecache.installation SET format_version = 5;
+UPDATE fencecache.installation SET format_version = 5 WHERE true;
 
 -- The upgrade replaces our functions, which must not end the history. It also changes every
 -- fingerprint, so the next round raises each prefix's offset by the sequence's value. That exceeds
 -- every version from key_version once the sequence has passed the numbers in the outbox.
-UPDATE fencecache.schema_state SET row_version_hash = NULL;
+UPDATE fencecache.schema_state SET row_version_hash = NULL WHERE true;
 SELECT setval('fencecache.write_number', (highest + 1) & ~1)
   FROM (SELECT max(write_number) FROM fencecache.outbox) numbers (highest)
  WHERE highest > pg_sequence_last_value('fencecache.write_number');

@@ -27,7 +27,7 @@ RETURNS TABLE (row_version text, definition text) LANGUAGE sql STABLE AS $$
   SELECT xmin::text, ROW(proname, prosrc, prosecdef, proconfig, provolatile, proisstrict)::text
     FROM pg_proc WHERE proname = ANY (function_names) AND pronamespace = 'fencecache'::regnamespace
   UNION ALL
-  SELECT t.xmin || c.relpersistence::text || c.relrowsecurity,
+  SELECT t.xmin::text || c.relpersistence::text || c.relrowsecurity::text,
          ROW(c.relname, c.relpersistence, c.relrowsecurity, t.tgname, t.tgtype, t.tgenabled)::text
     FROM pg_depend d, LATERAL (SELECT xmin, * FROM pg_trigger WHERE oid = d.objid OFFSET 0) t,
          LATERAL (SELECT * FROM pg_class WHERE oid = t.tgrelid OFFSET 0) c
@@ -53,7 +53,8 @@ $$;
 CREATE OR REPLACE FUNCTION fencecache.store_schema_state() RETURNS void LANGUAGE sql AS $$
   UPDATE fencecache.schema_state
      SET row_version_hash = fencecache.hash_row_versions(function_names),
-         definition_hash = fencecache.hash_definitions(function_names);
+         definition_hash = fencecache.hash_definitions(function_names)
+   WHERE true;
   UPDATE fencecache.source_table SET is_schema_altered = false WHERE is_schema_altered;
 $$;
 
@@ -66,7 +67,7 @@ BEGIN
   UPDATE fencecache.schema_state SET row_version_hash = fencecache.hash_row_versions(function_names)
    WHERE row_version_hash <> fencecache.hash_row_versions(function_names);
   IF FOUND THEN
-    UPDATE fencecache.source_table SET is_schema_altered = (SELECT fencecache.is_schema_altered());
+    UPDATE fencecache.source_table SET is_schema_altered = (SELECT fencecache.is_schema_altered()) WHERE true;
     PERFORM fencecache.record_bulk_write('{""}');
   END IF;
 END $$;

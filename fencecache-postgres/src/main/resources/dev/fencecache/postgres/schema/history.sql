@@ -46,7 +46,8 @@ END $$;
 
 -- An operator's statement that the old primary accepts no more changes, or that this copy does not
 -- replace it. It must not wait for standbys, which may not follow this server yet.
-CREATE OR REPLACE FUNCTION fencecache.confirm_primary() RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION fencecache.confirm_primary() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM set_config('synchronous_commit', 'local', true), fencecache.accept_timeline();
   UPDATE fencecache.history
@@ -138,7 +139,8 @@ RETURNS void LANGUAGE sql AS $$
      AND is_view AND write_number < head.next_write_number
    GROUP BY key;
   UPDATE fencecache.history
-     SET ancestor_ids = (id || ancestor_ids)[:64], fork_positions = (head.position || fork_positions)[:64];
+     SET ancestor_ids = (id || ancestor_ids)[:64], fork_positions = (head.position || fork_positions)[:64]
+   WHERE true;
 $$;
 
 -- Starts a log that shares nothing with the previous one, and raises every version.
@@ -148,10 +150,12 @@ RETURNS void LANGUAGE sql AS $$
      SET version_offset =
            greatest(fencecache.compute_version(t, nextval('fencecache.write_number')) + version_increase,
                     fencecache.get_clock_version()),
-         fork_numbers = '{}', fork_offsets = '{}';
+         fork_numbers = '{}', fork_offsets = '{}'
+   WHERE true;
   UPDATE fencecache.history
      SET ancestor_ids = '{}', fork_positions = '{}',
-         checkpoint_position = first_position, checkpoint_at = now(), slot_counts = '{}';
+         checkpoint_position = first_position, checkpoint_at = now(), slot_counts = '{}'
+   WHERE true;
   DELETE FROM fencecache.outbox WHERE transaction_id >= pg_snapshot_xmax(pg_current_snapshot());
 $$;
 

@@ -32,10 +32,11 @@ CREATE OR REPLACE FUNCTION fencecache.raise_version_floor(prefix text) RETURNS v
   UPDATE fencecache.installation SET version_floor = greatest(version_floor, (
     SELECT fencecache.compute_version(t, nextval('fencecache.write_number'))
            + (SELECT count(*) FROM fencecache.outbox
-               WHERE key >= prefix AND key < prefix || repeat(U&'\+10FFFF', 256))
+               WHERE key >= prefix AND key < prefix || repeat(E'\U0010FFFF', 256))
            + (SELECT coalesce(max(write_count), 0) FROM fencecache.write_summary
-               WHERE key >= prefix AND key < prefix || repeat(U&'\+10FFFF', 256))
+               WHERE key >= prefix AND key < prefix || repeat(E'\U0010FFFF', 256))
       FROM fencecache.cached_table t WHERE key_prefix = prefix))
+   WHERE true
 $$;
 
 -- Each new history moves the versions ahead of the clock. If they still are when the schema is
@@ -45,7 +46,7 @@ DECLARE
   schema_name text;
 BEGIN
   PERFORM fencecache.raise_version_floor(key_prefix) FROM fencecache.cached_table;
-  SELECT 'fencecache_version_floor_' || version_floor INTO schema_name
+  SELECT concat('fencecache_version_floor_', version_floor) INTO schema_name
     FROM fencecache.installation WHERE version_floor > fencecache.get_clock_version();
   IF FOUND AND to_regnamespace(schema_name) IS NULL THEN
     EXECUTE format('CREATE SCHEMA %I', schema_name);
@@ -58,7 +59,7 @@ DECLARE
 BEGIN
   FOR schema_name IN SELECT nspname FROM pg_namespace WHERE nspname ~ '^fencecache_version_floor_[0-9]{1,18}$' LOOP
     UPDATE fencecache.installation
-       SET version_floor = greatest(version_floor, split_part(schema_name, '_', -1)::bigint);
+       SET version_floor = greatest(version_floor, split_part(schema_name, '_', -1)::bigint) WHERE true;
     BEGIN
       EXECUTE format('DROP SCHEMA %I', schema_name);
     EXCEPTION WHEN insufficient_privilege OR dependent_objects_still_exist THEN
@@ -143,7 +144,8 @@ BEGIN
   END LOOP;
   UPDATE fencecache.schema_state SET function_names = ARRAY(
     SELECT proname FROM pg_proc
-     WHERE pronamespace = 'fencecache'::regnamespace AND 'fencecache.' || proname ~ own_pattern ORDER BY 1);
+     WHERE pronamespace = 'fencecache'::regnamespace AND 'fencecache.' || proname ~ own_pattern ORDER BY 1)
+   WHERE true;
   PERFORM fencecache.store_schema_state();
 END $$;
 

@@ -13,9 +13,9 @@ RETURNS TABLE (index integer, outcome text) LANGUAGE plpgsql AS $$
 DECLARE
   superseded_indexes CONSTANT integer[] := fencecache.list_superseded_transactions(writes);
   now_micros CONSTANT bigint := fencecache.get_clock_version();
-  forgotten fencecache.forgotten_request;
+  forgotten record;
 BEGIN
-  SELECT least(max_position, fencecache.get_head_position()), generated_seconds
+  SELECT least(max_position, fencecache.get_head_position()) AS max_position, generated_seconds
     INTO STRICT forgotten FROM fencecache.forgotten_request;
   RETURN QUERY
     SELECT DISTINCT transaction_index,

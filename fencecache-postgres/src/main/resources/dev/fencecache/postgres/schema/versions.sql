@@ -58,7 +58,7 @@ END $$;
 -- Returns the version that a table's key will have once the calling transaction, which has written it
 -- at READ COMMITTED, commits. There is no row between a crash or promotion and the new history's start.
 CREATE OR REPLACE FUNCTION fencecache.find_write_version(written_key text)
-RETURNS TABLE (history_id bigint, version bigint) LANGUAGE sql STABLE AS $$
+RETURNS TABLE (history_id bigint, version bigint) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   SELECT history_id, fencecache.get_version(t, written_key)
     FROM fencecache.crash_marker, fencecache.cached_table t WHERE starts_with(written_key, key_prefix)
 $$;

@@ -18,7 +18,7 @@ LANGUAGE plpgsql IMMUTABLE STRICT AS 'BEGIN RETURN key_part::pg_catalog.timestam
 -- Returns the SQL condition that the row t has the key w.primary_key.
 CREATE OR REPLACE FUNCTION fencecache.match_key(cached fencecache.cached_table) RETURNS text
 LANGUAGE sql STABLE AS $$
-  SELECT format('(%s) = (%s)', fencecache.list_key_columns(cached, 't.'), cached.key_values)
+  SELECT format('(%s) OPERATOR(pg_catalog.=) (%s)', fencecache.list_key_columns(cached, 't.'), cached.key_values)
 $$;
 
 -- Validates a JSON value and returns the names of its fields.
@@ -35,7 +35,7 @@ BEGIN
       format('the value must be a JSON object of columns, not a JSON %s', json_typeof(document));
   END IF;
   FOR index IN 1 .. cardinality(key_columns) LOOP
-    field := document ->> key_columns[index];
+    field := document ->> key_columns[index]::text;
     IF cardinality(key_columns) > 1 THEN
       part := replace(replace(split_part(primary_key, ':', index), '%3A', ':'), '%25', '%');
     END IF;
@@ -54,7 +54,7 @@ END $$;
 -- Returns old_value if a read shows both values alike. JSON has no array bounds and only one null, so
 -- writing back what was read would otherwise change the column.
 CREATE OR REPLACE FUNCTION fencecache.choose_value(old_value anyelement, new_value anyelement)
-RETURNS anyelement LANGUAGE plpgsql STABLE SET extra_float_digits = 1 AS $$
+RETURNS anyelement LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET extra_float_digits = 1 AS $$
 BEGIN
   IF coalesce(to_json(old_value)::text, 'null') = coalesce(to_json(new_value)::text, 'null') THEN
     RETURN old_value;
@@ -64,7 +64,7 @@ END $$;
 
 -- Returns value as a read prints it, without rounding floating-point numbers.
 CREATE OR REPLACE FUNCTION fencecache.format_json(value anyelement) RETURNS json
-LANGUAGE sql STABLE SET extra_float_digits = 1 AS 'SELECT to_json(value)';
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET extra_float_digits = 1 AS 'SELECT to_json(value)';
 
 -- Returns the type beneath any domains, and with skips_arrays beneath any arrays too.
 CREATE OR REPLACE FUNCTION fencecache.get_base_type(type_id oid, skips_arrays boolean) RETURNS oid
@@ -89,7 +89,7 @@ $$;
 -- would drop unknown fields, take a JSON element that is an array for another dimension, and parse a
 -- number as money in the notation of lc_monetary.
 CREATE OR REPLACE FUNCTION fencecache.format_literal(document json, type_id oid) RETURNS text
-LANGUAGE plpgsql STABLE STRICT AS $$
+LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   kind CONSTANT text := json_typeof(document);
   base record;
@@ -144,6 +144,18 @@ BEGIN
   RETURN coalesce(literal, document::text);
 END $$;
 
+-- Parses the field v of document, in whose literal an unquoted NULL is a null element. value gives the result
+-- its type.
+CREATE OR REPLACE FUNCTION fencecache.parse_with_array_nulls(document json, type_name text, INOUT value anyelement)
+LANGUAGE plpgsql STABLE SET array_nulls = on AS $$
+DECLARE
+  parsed record;
+BEGIN
+  EXECUTE pg_catalog.concat('SELECT p.v FROM pg_catalog.json_to_record($1) p (v ', type_name, ')')
+  INTO parsed USING document;
+  value := parsed.v;
+END $$;
+
 -- Returns the type as which a column's JSON field is parsed into the row f, and the SQL for the
 -- column's value in a new row and in the existing row t.
 CREATE OR REPLACE FUNCTION fencecache.map_field(
@@ -151,7 +163,8 @@ CREATE OR REPLACE FUNCTION fencecache.map_field(
   OUT field_type text, OUT insert_value text, OUT update_value text) LANGUAGE plpgsql STABLE AS $$
 DECLARE
   leaf_id CONSTANT oid := fencecache.get_base_type(type_id, true);
-  is_array CONSTANT boolean := leaf_id <> fencecache.get_base_type(type_id, false);
+  base_id CONSTANT oid := fencecache.get_base_type(type_id, false);
+  is_array CONSTANT boolean := leaf_id <> base_id;
   is_json CONSTANT boolean := leaf_id = ANY ('{json,jsonb}'::regtype[]);
 BEGIN
   field_type := format_type(type_id, type_modifier);
@@ -161,12 +174,17 @@ BEGIN
      OR EXISTS (SELECT FROM pg_cast WHERE castsource = leaf_id AND casttarget = 'json'::regtype AND NOT is_json) THEN
     -- An explicit cast would truncate a value that is too long.
     insert_value := format(
-      '(SELECT p.v FROM json_to_record(json_build_object(''v'', fencecache.format_literal(%s, %s::oid))) p (v %s))',
-      insert_value, fencecache.get_base_type(type_id, false), field_type);
+      CASE WHEN current_setting('array_nulls')::boolean
+           THEN '(SELECT p.v FROM pg_catalog.json_to_record(%1$s) p (v %2$s))'
+           ELSE 'fencecache.parse_with_array_nulls(%1$s, %2$L, NULL::%3$s)::%2$s' END,
+      format('pg_catalog.json_build_object(''v'', fencecache.format_literal(%s, %s::pg_catalog.oid))',
+             insert_value, base_id),
+      field_type, format_type(base_id, -1));
     -- A string is a literal, which can have what a read omits.
     update_value := format(
-      $sql$CASE WHEN fencecache.format_json(t.%1$I)::%3$s::text = f.%1$I::%3$s::text THEN t.%1$I
-                WHEN json_typeof(f.%1$I) = 'string' THEN %2$s
+      $sql$CASE WHEN fencecache.format_json(t.%1$I)::%3$s::pg_catalog.text
+                     OPERATOR(pg_catalog.=) f.%1$I::%3$s::pg_catalog.text THEN t.%1$I
+                WHEN pg_catalog.json_typeof(f.%1$I) OPERATOR(pg_catalog.=) 'string' THEN %2$s
                 ELSE fencecache.choose_value(t.%1$I, %2$s) END$sql$,
       column_name, insert_value, CASE leaf_id WHEN 'jsonb'::regtype THEN 'jsonb' ELSE 'json' END);
     field_type := 'json';
@@ -190,7 +208,7 @@ BEGIN
   END IF;
   SELECT min(field) FILTER (WHERE attname IS NULL) AS unknown_field,
          ROW(string_agg(quote_ident(attname), ', ') FILTER (WHERE is_writable),
-             ', json_to_record(convert_from(w.value, ''UTF8'')::json) AS f ('
+             ', pg_catalog.json_to_record(pg_catalog.convert_from(w.value, ''UTF8'')::pg_catalog.json) AS f ('
                || string_agg(quote_ident(attname) || ' ' || field_type, ', ')
                   FILTER (WHERE is_writable) || ')',
              string_agg(insert_value, ', ') FILTER (WHERE is_writable),
@@ -237,17 +255,19 @@ BEGIN
   ] LOOP
     CONTINUE WHEN statement IS NULL;
     stored_keys := '{}';
-    FOR stored_key IN EXECUTE format(
+    statement := format(
       statement, target, fencecache.list_key_columns(cached, ''), fencecache.match_key(cached),
       mapping.column_list, mapping.update_list, ', ' || mapping.column_list,
       -- Planning a join takes longer than writing one row.
-      concat(CASE cardinality(primary_keys) WHEN 1 THEN '(SELECT $1[1], $2[1])' ELSE 'unnest($1, $2)' END,
+      concat(CASE cardinality(primary_keys) WHEN 1 THEN '(SELECT $1[1], $2[1])'
+               ELSE 'ROWS FROM (pg_catalog.unnest($1), pg_catalog.unnest($2))' END,
              ' w (primary_key, value)', mapping.from_item),
-      cached.key_expression, concat_ws(', ', cached.key_values, mapping.insert_list))
-      USING primary_keys, row_values
-    LOOP
-      stored_keys := array_append(stored_keys, stored_key);
+      cached.key_expression, concat_ws(', ', cached.key_values, mapping.insert_list));
+    PERFORM fencecache.use_role_settings();
+    FOR stored_key IN EXECUTE statement USING primary_keys, row_values LOOP
+      stored_keys := pg_catalog.array_append(stored_keys, stored_key);
     END LOOP;
+    PERFORM fencecache.use_own_settings();
     IF stored_keys = primary_keys THEN
       RETURN;
     END IF;
@@ -366,6 +386,7 @@ CREATE OR REPLACE FUNCTION fencecache.verify_write(
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   has_values boolean;
+  statement text;
 BEGIN
   IF stored_key <> primary_key THEN
     RAISE invalid_parameter_value USING MESSAGE =
@@ -379,11 +400,14 @@ BEGIN
   ELSIF NOT is_present AND (fencecache.find_last_write(cached.key_prefix || primary_key)).write_id >= start_id THEN
     RAISE serialization_failure USING MESSAGE = 'a row was inserted and deleted concurrently';
   ELSIF is_present AND row_value IS NOT NULL THEN
-    EXECUTE format('SELECT (SELECT ROW(%s)::text FROM (SELECT t.*) t) = ROW(%s)::text
-                      FROM %I.%I t, (SELECT $1, $2) w (primary_key, value)%s WHERE %s',
-                   mapping.column_list, mapping.update_list, cached.schema_name, cached.table_name,
-                   mapping.from_item, fencecache.match_key(cached))
-    INTO has_values USING primary_key, row_value;
+    statement := format(
+      'SELECT pg_catalog.texteq((SELECT ROW(%s)::pg_catalog.text FROM (SELECT t.*) t), ROW(%s)::pg_catalog.text)
+         FROM %I.%I t, (SELECT $1, $2) w (primary_key, value)%s WHERE %s',
+      mapping.column_list, mapping.update_list, cached.schema_name, cached.table_name,
+      mapping.from_item, fencecache.match_key(cached));
+    PERFORM fencecache.use_role_settings();
+    EXECUTE statement INTO has_values USING primary_key, row_value;
+    PERFORM fencecache.use_own_settings();
   END IF;
   IF has_values IS NOT TRUE THEN
     RAISE invalid_parameter_value USING MESSAGE =
@@ -405,13 +429,17 @@ BEGIN
   IF formatted.statement IS NULL THEN
     RETURN;
   ELSIF NOT formatted.has_rules THEN
+    PERFORM fencecache.use_role_settings();
     EXECUTE formatted.statement INTO stored_key USING primary_key, row_value;
     GET DIAGNOSTICS written_row_count = ROW_COUNT;
+    PERFORM fencecache.use_own_settings();
     PERFORM fencecache.require_unique_key(cached, written_row_count);
   ELSE
     BEGIN
+      PERFORM fencecache.use_role_settings();
       EXECUTE formatted.statement USING primary_key, row_value;
       GET DIAGNOSTICS written_row_count = ROW_COUNT;
+      PERFORM fencecache.use_own_settings();
     EXCEPTION WHEN unique_violation THEN
       IF is_present OR NOT fencecache.lock_row(cached, primary_key) THEN
         RAISE;
@@ -467,6 +495,7 @@ DECLARE
   mapped_names text[];  -- The key prefix and the fields of mapping.
   part record;
   recorded record;
+  statement text;
   start_id bigint;
   write_ids bigint[] := array_fill(0::bigint, ARRAY[cardinality(writes)]);
 BEGIN
@@ -498,9 +527,11 @@ BEGIN
     ELSIF NOT part.is_delete THEN
       PERFORM fencecache.upsert_rows(cached, mapping, part.primary_keys, part.row_values, part.is_absent);
     ELSE
-      EXECUTE format('DELETE FROM %I.%I t USING unnest($1) w (primary_key) WHERE %s',
-                     cached.schema_name, cached.table_name, fencecache.match_key(cached))
-      USING part.primary_keys;
+      statement := format('DELETE FROM %I.%I t USING pg_catalog.unnest($1) w (primary_key) WHERE %s',
+                          cached.schema_name, cached.table_name, fencecache.match_key(cached));
+      PERFORM fencecache.use_role_settings();
+      EXECUTE statement USING part.primary_keys;
+      PERFORM fencecache.use_own_settings();
     END IF;
     FOR recorded IN
       SELECT * FROM unnest(part.indexes, part.primary_keys) w (index, primary_key)
@@ -530,8 +561,10 @@ RETURNS text LANGUAGE sql STABLE AS $$
                            THEN fencecache.lock_row(tables[item.table_index], item.primary_key) ELSE false END;
       END IF;
     END IF;
+    PERFORM fencecache.use_role_settings();
     IF is_present THEN %2$s; ELSE %3$s; END IF;
     GET DIAGNOSTICS result_count = ROW_COUNT;
+    PERFORM fencecache.use_own_settings();
     IF stored_key IS DISTINCT FROM item.primary_key THEN
       PERFORM fencecache.verify_write(tables[item.table_index], %4$L, item.primary_key, item.value,
                                       is_present, start_id, stored_key, result_count);
@@ -541,7 +574,8 @@ RETURNS text LANGUAGE sql STABLE AS $$
     min(code) FILTER (WHERE is_present), min(code) FILTER (WHERE NOT is_present), mapping)
     FROM unnest(ARRAY[true, false]) is_present,
          fencecache.format_write(cached, mapping, 'item.primary_key, item.value', is_delete, is_present),
-         coalesce(statement || CASE WHEN has_rules THEN '' ELSE ' INTO stored_key' END, 'CONTINUE') code
+         coalesce(statement || CASE WHEN has_rules THEN '' ELSE ' INTO stored_key' END,
+                  'PERFORM fencecache.use_own_settings(); CONTINUE') code
 $$;
 
 -- Has the effect of apply_writes in order, for the writes of one transaction.
