@@ -17,7 +17,7 @@ from harness.hosts import Host, enter_private_network
 from harness.patroni import PatroniCluster
 
 from .history import STALENESS_BOUND_S, Call, Operation, list_violations
-from .load import CONTEXT, ROW_COUNT, Caller, Load
+from .load import CONTEXT, ROW_COUNT, SATURATION_ERROR, Caller, Load
 from .report import format_event
 
 
@@ -108,7 +108,8 @@ class Deployment:
                     if call.operation in operations and call.end_s > time.monotonic() - period_s]
 
         def is_served() -> bool:
-            calls = list_recent_calls()
+            # A caller that lacks CPU time sends no call, which says nothing about the cluster.
+            calls = [call for call in list_recent_calls() if call.error != SATURATION_ERROR]
             return (time.monotonic() - first_start_s > period_s and not any(call.error for call in calls)
                     and {call.operation for call in calls if call.end_s > time.monotonic() - 1} == set(operations))
 

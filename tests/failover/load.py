@@ -18,7 +18,8 @@ ROW_COUNT = 2000
 WRITTEN_ROW_COUNT = 100
 MAX_DURATION_S = 3600
 THREAD_COUNT = 48
-CALLS_PER_S = {Operation.READ: 400, Operation.COMMIT: 20, Operation.CACHED_SQL: 20, Operation.UNCACHED_SQL: 20}
+CALLS_PER_S = {Operation.READ: 150, Operation.COMMIT: 20, Operation.CACHED_SQL: 20, Operation.UNCACHED_SQL: 20}
+SATURATION_ERROR = "all threads are waiting"
 CONTEXT = multiprocessing.get_context("fork")
 
 
@@ -111,7 +112,7 @@ class Load:
                 if free_threads.acquire(block=False):
                     executor.submit(record_call, number, start_s)
                 else:
-                    self.finished_calls.put(Call(caller.operation, -1, 0, start_s, start_s, "all threads are waiting"))
+                    self.finished_calls.put(Call(caller.operation, -1, 0, start_s, start_s, SATURATION_ERROR))
 
     def collect_calls(self) -> list[Call]:
         while not self.finished_calls.empty():
