@@ -115,3 +115,19 @@ def test_restore_in_one_transaction_has_no_deadlock(database: Database, cluster:
         time.sleep(0.2)
     if success_count == 0:
         raise RuntimeError(f"no restore succeeded: {result.stderr}")
+
+
+@expect_failure("the catalog shows only the GRANT, which invalidates nothing")
+def test_write_without_trigger_flag_is_noticed_next_to_grant(database: Database, cluster: Cluster) -> None:
+    database.run_sql("CREATE TABLE product (id int PRIMARY KEY, price int); INSERT INTO product VALUES (1, 10)")
+    database.serve_table("product", cluster)
+    connection = cluster.connect_gateway()
+    old_value = connection.get("product:1")
+
+    database.run_sql("""
+        UPDATE pg_class SET relhastriggers = false WHERE relname = 'product';
+        UPDATE product SET price = 77;
+        UPDATE pg_class SET relhastriggers = true WHERE relname = 'product';
+        GRANT SELECT ON product TO PUBLIC""")
+
+    assert wait_until(lambda: connection.get("product:1") != old_value, 6)

@@ -43,10 +43,10 @@ public final class SqlExecutor implements AutoCloseable {
           SELECT set_config('idle_in_transaction_session_timeout', '5s', false),
                  set_config('tcp_user_timeout', '5s', false),
                  set_config('tcp_keepalives_idle', '2s', false),
-                 set_config('tcp_keepalives_interval', '1s', false), %s
+                 set_config('tcp_keepalives_interval', '1s', false), %s, %s
            WHERE pg_backend_pid() = ?
           """
-              .formatted(DatabaseNameCheck.COLUMNS));
+              .formatted(DatabaseNameCheck.COLUMNS, LoginSettingsCheck.COLUMN));
 
   /** Work that leaves no transaction open when it returns normally. */
   public interface Task<T> {
@@ -60,6 +60,7 @@ public final class SqlExecutor implements AutoCloseable {
   private final NodeContext context;
   private final PoolSizeCheck poolSizeCheck;
   private final DatabaseNameCheck nameCheck = new DatabaseNameCheck();
+  private final LoginSettingsCheck settingsCheck = new LoginSettingsCheck();
   private final Map<Connection, Long> openedAtNanosByConnection = new ConcurrentHashMap<>();
   private final ConcurrentLinkedDeque<IdleConnection> idleConnections =
       new ConcurrentLinkedDeque<>();
@@ -199,6 +200,7 @@ public final class SqlExecutor implements AutoCloseable {
     idleConnections.removeIf(idle -> idle.connection.equals(connection));
     openedAtNanosByConnection.remove(connection);
     nameCheck.removeSession(connection);
+    settingsCheck.removeSession(connection);
     try {
       connection.abort(Thread::startVirtualThread);
     } catch (SQLException e) {
@@ -220,17 +222,21 @@ public final class SqlExecutor implements AutoCloseable {
       reservation = new PoolerReservation(connection, url);
     }
     boolean isReusable = false;
+    boolean hasCurrentSettings = false;
     try {
+      hasCurrentSettings = settingsCheck.isCurrent(connection);
       verifyDatabaseName(connection);
       T result = reservation == null ? task.run(connection) : reservation.runTask(task);
       isReusable = true;
       return result;
     } catch (SQLException e) {
       reservation = null;
+      settingsCheck.recordFailure(connection);
       isReusable = tryRollback(connection);
       throw e;
     } finally {
-      releaseConnection(connection, reservation, deadline.tryCancel() && isReusable);
+      releaseConnection(
+          connection, reservation, deadline.tryCancel() && isReusable && hasCurrentSettings);
     }
   }
 
@@ -254,6 +260,7 @@ public final class SqlExecutor implements AutoCloseable {
       }
       closeConnection(idle.connection);
     }
+    List<String> earlierSettings = settingsCheck.getLatestSettings();
     Connection connection = url.openConnection(timeout);
     openedAtNanosByConnection.put(connection, context.getClock().readNanos());
     try {
@@ -263,7 +270,10 @@ public final class SqlExecutor implements AutoCloseable {
               SESSION_TIMEOUTS_SQL,
               connection.unwrap(PGConnection.class).getBackendPID());
       isBehindPooler = rows.isEmpty();
-      rows.forEach(row -> nameCheck.addSession(connection, row));
+      for (Row row : rows) {
+        nameCheck.addSession(connection, row);
+        settingsCheck.addSession(connection, earlierSettings, row);
+      }
     } catch (SQLException e) {
       closeConnection(connection);
       throw e;
@@ -302,6 +312,7 @@ public final class SqlExecutor implements AutoCloseable {
   private void closeConnection(Connection connection) {
     openedAtNanosByConnection.remove(connection);
     nameCheck.removeSession(connection);
+    settingsCheck.removeSession(connection);
     try {
       connection.close();
     } catch (SQLException e) {

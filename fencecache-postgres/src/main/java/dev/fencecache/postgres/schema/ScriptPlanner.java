@@ -29,7 +29,8 @@ final class ScriptPlanner {
              EXISTS (SELECT tgrelid FROM attached EXCEPT TABLE member) AS is_on_other_table,
              EXISTS (TABLE member EXCEPT SELECT tgrelid FROM attached
                       WHERE tgname = 'fencecache_record_write' AND tgenabled = 'A'
-                        AND tgtype = 29 AND tgattr[0] IS NULL AND tgqual IS NULL) AS lacks_trigger
+                        AND tgtype = 29 AND tgattr[0] IS NULL AND tgqual IS NULL
+                        AND (SELECT relhastriggers FROM pg_class WHERE oid = tgrelid)) AS lacks_trigger
       """;
 
   /** The table of the reserved rows may not exist yet. Its columns are listed in their order. */

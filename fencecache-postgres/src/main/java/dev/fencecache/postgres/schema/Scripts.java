@@ -34,6 +34,10 @@ final class Scripts {
    * locks before PostgreSQL would abort a writer for a deadlock. The locks of an attempt share one
    * deadline. {@code lock_timeout} restarts for each partition, so each that the role may lock gets
    * its own statement.
+   *
+   * <p>PostgreSQL cancels an autovacuum only for a request that has waited for {@code
+   * deadlock_timeout}. An attempt therefore first waits that long for each table under autovacuum,
+   * in a mode that blocks no writer.
    */
   static String createLockLoop(List<TableLock> locks) {
     String lockRows =
@@ -51,14 +55,28 @@ final class Scripts {
       BEGIN
         FOR attempt IN 1 .. 10 LOOP
           BEGIN
+            PERFORM set_config('lock_timeout', least(60000, setting::bigint + 500)::text, true)
+               FROM pg_settings WHERE name = 'deadlock_timeout';
+            LOOP
+              PERFORM pg_stat_clear_snapshot();
+              WITH RECURSIVE member (root_name, oid) AS (
+                SELECT name, to_regclass(name)::oid FROM (VALUES %1$s) locks (name, mode)
+                UNION ALL SELECT root_name, inhrelid FROM pg_inherits JOIN member ON oid = inhparent)
+              SELECT root_name INTO table_name
+                FROM member JOIN pg_locks l ON l.relation = oid JOIN pg_stat_activity a USING (pid)
+               WHERE l.granted AND l.mode = 'ShareUpdateExclusiveLock'
+                 AND a.usesysid IS NULL AND a.datname = current_database();
+              EXIT WHEN NOT FOUND;
+              EXECUTE concat_ws(' ', 'LOCK TABLE', table_name, 'IN SHARE UPDATE EXCLUSIVE MODE');
+            END LOOP;
             deadline := clock_timestamp() + interval '700 ms';
-            FOR table_name, lock_mode IN VALUES %s LOOP
+            FOR table_name, lock_mode IN VALUES %1$s LOOP
               -- pg_partition_tree would itself wait for locks.
               FOREACH target IN ARRAY ARRAY(
                 WITH RECURSIVE member (oid, depth) AS (
                   SELECT to_regclass(table_name)::oid, 0
                   UNION ALL SELECT inhrelid, depth + 1 FROM pg_inherits JOIN member ON oid = inhparent)
-                SELECT 'ONLY ' || oid::regclass FROM member JOIN pg_class USING (oid)
+                SELECT 'ONLY ' || oid::regclass::text FROM member JOIN pg_class USING (oid)
                  WHERE relkind <> 'f' AND has_table_privilege(oid, 'UPDATE')
                    AND has_schema_privilege(relnamespace, 'USAGE')
                  ORDER BY depth, oid) || table_name

@@ -21,6 +21,9 @@ BEGIN
     SELECT fact FROM used JOIN pg_type t ON t.oid = used.id, LATERAL (
       SELECT format('the type of %s#%s', subject, t.oid) WHERE t.oid >= first_user_oid
       UNION ALL
+      SELECT format('the output function of %s#%s:%s', subject, oid, xmin)
+        FROM pg_proc WHERE oid = t.typoutput::oid AND oid >= first_user_oid
+      UNION ALL
       SELECT format('enum label %L of %s#%s:%s', enumlabel, subject, oid, xmin)
         FROM pg_enum WHERE enumtypid = t.oid
       UNION ALL
@@ -30,7 +33,7 @@ BEGIN
       SELECT 'lc_monetary#' || current_setting('lc_monetary') WHERE t.oid = 'money'::regtype
       UNION ALL
       SELECT CASE WHEN l.lanname IN ('c', 'internal')
-                  THEN format('the cast of %s to json#%s', subject, p.oid)
+                  THEN format('the cast of %s to json#%s:%s', subject, p.oid, p.xmin)
                   ELSE format('!%s uses type=%I, whose cast to json can change without a write',
                               subject, t.typname) END
         FROM pg_cast c JOIN pg_proc p ON p.oid = c.castfunc JOIN pg_language l ON l.oid = p.prolang
@@ -43,8 +46,31 @@ BEGIN
     ) facts (fact));
 END $$;
 
+-- Returns a collation's provider, locale, rules and recorded version, whose columns differ between
+-- PostgreSQL versions. includes_library adds the version of the library that this server has loaded.
+CREATE OR REPLACE FUNCTION fencecache.describe_collation(collation_id oid, includes_library boolean)
+RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  default_collation_id CONSTANT oid := 100;
+  properties jsonb;
+  library_version text;
+BEGIN
+  IF collation_id <> default_collation_id THEN
+    SELECT to_jsonb(c) - '{collname,collnamespace,collowner}'::text[],
+           CASE WHEN includes_library THEN pg_collation_actual_version(oid) END
+      INTO properties, library_version FROM pg_collation c WHERE oid = collation_id;
+  ELSE
+    SELECT jsonb_object_agg(key, value) INTO properties FROM pg_database d, jsonb_each(to_jsonb(d))
+     WHERE datname = current_database() AND key ~ '^dat(coll|ctype|loc|icu)';
+    SELECT pg_database_collation_actual_version(oid) INTO library_version
+      FROM pg_database WHERE datname = current_database() AND includes_library;
+  END IF;
+  RETURN concat(jsonb_hash_extended(properties, 0), ':', library_version);
+END $$;
+
 -- Returns the facts of one table: its columns, and the storage and trigger of each partition. A
--- trigger's xmin shows that it was disabled for a while.
+-- trigger's xmin shows that it was disabled for a while. So can the xmin of a pg_class row, which
+-- follows a hash of what ordinary DDL changes with it. See describe_change.
 CREATE OR REPLACE FUNCTION fencecache.describe_source(source fencecache.source_table) RETURNS text[]
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -77,6 +103,11 @@ BEGIN
         CASE WHEN concat(item.attnum, ':', item.attname) = ANY (source.trigger_columns)
              THEN 'the catalog row of column=%I of %s#%s' ELSE 'the renumbered column=%I of %s#%s' END,
         item.attname, subject, item.row_version);
+    END IF;
+    -- A collation decides the order of a list, and which rows an index on a key finds.
+    IF item.attcollation <> 0 AND item.attname = ANY (source.fixed_columns || source.sort_columns) THEN
+      facts := facts || format('the collation of column=%I of %s#%s', item.attname, subject,
+        fencecache.describe_collation(item.attcollation, item.attname = ANY (source.sort_columns)));
     END IF;
     IF item.atttypid <> ALL ('{bool,int2,int4,int8,float4,float8,numeric,text,varchar,bpchar,bytea,
                                uuid,date,timestamp,timestamptz,json,jsonb}'::regtype[]) THEN
@@ -138,12 +169,19 @@ BEGIN
                   ELSE format('the storage of %s (TRUNCATE, a rewrite or a partition)#%s:%s:%s',
                               subject, c.oid, c.relfilenode, CASE WHEN c.relispartition THEN
                                 (SELECT i.xmin FROM pg_inherits i WHERE i.inhrelid = c.oid) END) END)
+                 || array_agg(format('the pg_class row of %s#%s:%s:%s', subject, c.oid, hash_record(ROW(
+                      -- A change of the name, schema or owner rewrites the row type too.
+                      (SELECT t.xmin FROM pg_type t WHERE t.oid = c.reltype),
+                      c.relacl, c.reloptions, c.relnatts, c.relchecks, c.relfilenode, c.relhasrules,
+                      c.relhassubclass, c.relreplident, c.relforcerowsecurity)), c.xmin))
                  || array_agg(coalesce(
              (SELECT format('the trigger of %s#%s:%s', subject, c.oid, t.xmin) FROM pg_trigger t
                WHERE t.tgrelid = c.oid AND t.tgname = 'fencecache_record_write' AND t.tgenabled = 'A'
+                 AND c.relhastriggers
                  -- AFTER INSERT OR UPDATE OR DELETE FOR EACH ROW, with no column list or condition.
                  AND t.tgtype = 29 AND t.tgattr[0] IS NULL AND t.tgqual IS NULL
-                 AND (SELECT proname FROM pg_proc WHERE oid = t.tgfoid) = source.trigger_function),
+                 AND (SELECT proname FROM pg_proc WHERE oid = t.tgfoid
+                         AND pronamespace = 'fencecache'::regnamespace::oid) = source.trigger_function),
              format('!%s or a partition lacks the trigger fencecache_record_write in state ENABLE ALWAYS',
                     subject))),
            ARRAY(SELECT i.inhrelid FROM pg_inherits i WHERE i.inhparent = ANY (table_ids))
@@ -182,6 +220,15 @@ EXCEPTION WHEN lock_not_available THEN
   RETURN false;
 END $$;
 
+-- Returns the old facts of the pg_class rows that were rewritten with the same hash. Those can have
+-- had relhastriggers = false.
+CREATE OR REPLACE FUNCTION fencecache.list_rewritten_classes(old_facts text[], new_facts text[])
+RETURNS SETOF text LANGUAGE sql IMMUTABLE AS $$
+  SELECT fact FROM (SELECT unnest(old_facts) EXCEPT SELECT unnest(new_facts)) removed (fact)
+   WHERE starts_with(fact, 'the pg_class row ') AND substring(fact FROM '^.*:') IN (
+           SELECT substring(new_fact FROM '^.*:') FROM unnest(new_facts) new_fact)
+$$;
+
 -- Returns the differences that can have changed a value, or NULL. A new enum label is in no cached
 -- value. A new partition that is empty now adds no row, whatever it held when it was attached.
 -- A column whose catalog row changed can have been renamed and renamed back. A trigger that read
@@ -196,12 +243,15 @@ LANGUAGE sql AS $$
          WHEN cardinality(old_facts) = 1 THEN 'a change to ' || rtrim(old_facts[1], '#') END,
     (SELECT left('a change to ' || string_agg(DISTINCT substring(fact FROM '^(.*)#'), ', '), 500)
        FROM (SELECT fact FROM (SELECT unnest(old_facts) EXCEPT SELECT unnest(new_facts)) removed (fact)
-              WHERE has_renumbered_write OR NOT starts_with(fact, 'the catalog row ')
+              WHERE NOT starts_with(fact, 'the pg_class row ')
+                AND (has_renumbered_write OR NOT starts_with(fact, 'the catalog row '))
+             UNION ALL
+             SELECT fencecache.list_rewritten_classes(old_facts, new_facts)
              UNION ALL
              SELECT fact FROM (SELECT unnest(new_facts) EXCEPT SELECT unnest(old_facts)) added (fact)
               WHERE CASE WHEN fact ~ '^the (storage|trigger) '
                          THEN NOT fencecache.is_empty_partition(substring(fact FROM '^.*#([0-9]+)')::oid)
-                         ELSE fact !~ '^(enum label|the catalog row) ' END) changed (fact)))
+                         ELSE fact !~ '^(enum label|the catalog row|the pg_class row) ' END) changed (fact)))
 $$;
 
 -- A commit becomes visible before it invalidates the plans and catalog caches of other sessions, and
@@ -222,15 +272,18 @@ END $$;
 
 -- Stores the new fingerprints, and raises the versions of the key prefixes whose values may have
 -- changed without outbox rows. The caller holds the log's lock, and takes its snapshot afterwards.
+-- A direct update of pg_class does not wait for the table's writers, so the end of each of those
+-- counts as a further change.
 CREATE OR REPLACE FUNCTION fencecache.record_changes() RETURNS TABLE (prefix text, cause text)
 LANGUAGE plpgsql AS $$
 DECLARE
   old_facts text[];
   new_facts text[];
   has_renumbered_write boolean;
+  open_ids text[];
 BEGIN
   FOR prefix IN SELECT key_prefix FROM fencecache.cached_table
-                 WHERE fingerprint <> fencecache.list_facts(key_prefix)
+                 WHERE fingerprint <> fencecache.list_facts(key_prefix) OR unrecorded_writers <> '{}'
                 UNION SELECT key_prefix FROM fencecache.bulk_write WHERE key_prefix <> ''
                 UNION SELECT key_prefix FROM fencecache.renumbered_write
   LOOP
@@ -244,7 +297,21 @@ BEGIN
       cause := fencecache.describe_change(old_facts, new_facts, has_renumbered_write);
       -- A statement that is planned for the new fingerprint_id must not see an older catalog.
       PERFORM fencecache.await_catalog_invalidations();
+      UPDATE fencecache.cached_table SET unrecorded_writers = unrecorded_writers || writer_ids
+        FROM (SELECT array_agg(virtualtransaction)
+                FROM fencecache.list_rewritten_classes(old_facts, new_facts) fact
+                JOIN pg_locks ON relation = substring(fact FROM '^.*#([0-9]+)')::oid
+               WHERE mode = 'RowExclusiveLock' AND granted
+                 AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+             ) writers (writer_ids)
+       WHERE key_prefix = prefix AND writer_ids IS NOT NULL;
     END IF;
+    open_ids := ARRAY(SELECT virtualtransaction FROM pg_locks WHERE EXISTS (
+      SELECT FROM fencecache.cached_table WHERE key_prefix = prefix AND unrecorded_writers <> '{}'));
+    UPDATE fencecache.cached_table
+       SET unrecorded_writers = ARRAY(SELECT unnest(unrecorded_writers) INTERSECT SELECT unnest(open_ids))
+     WHERE key_prefix = prefix AND NOT unrecorded_writers <@ open_ids;
+    cause := coalesce(cause, CASE WHEN FOUND THEN 'a transaction that was open while pg_class was updated' END);
     DELETE FROM fencecache.bulk_write WHERE key_prefix = prefix;
     cause := coalesce(cause, CASE WHEN FOUND THEN 'a transaction whose rows were not all recorded' END);
     -- Nothing has been served since an earlier problem was recorded.

@@ -1,0 +1,148 @@
+package dev.fencecache.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.postgres.schema.Installer;
+import dev.fencecache.postgres.schema.ViewFile;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changes to the catalog that stop the recording of writes, or change a value without a write. */
+class CatalogFactIT extends PostgresFixture {
+  private static final String SET_FLAG_SQL =
+      "UPDATE pg_class SET relhastriggers = %s WHERE oid = '%s'::regclass;";
+
+  private TestOrigin origin;
+  private LogPosition start;
+
+  @BeforeEach
+  void installAndStart() throws SQLException {
+    runSql(
+        """
+        CREATE COLLATION shop_order (provider = icu, locale = 'en');
+        CREATE TABLE book (id int PRIMARY KEY, shelf int, title text COLLATE shop_order, author text)
+          PARTITION BY RANGE (id);
+        CREATE TABLE book_low PARTITION OF book FOR VALUES FROM (0) TO (10);
+        CREATE INDEX ON book (shelf)
+        """);
+    installTable("product", "price");
+    installTable("book");
+    String views =
+        """
+        {"views": {
+          "titles": {"table": "book", "key": ["shelf"], "list": true, "order_by": ["title"]},
+          "authors": {"table": "book", "key": ["shelf"], "list": true, "order_by": ["author"]}}}
+        """;
+    new Installer(connection).installViews(ViewFile.parseViews(views.getBytes(UTF_8)));
+    origin = startPrimaryOrigin();
+    start = origin.probe();
+  }
+
+  @Test
+  void refusesReadsWhileTriggerFlagIsOff() throws SQLException {
+    long version = origin.read("product:1").version();
+
+    runSql(SET_FLAG_SQL.formatted(false, "product"));
+    runSql("UPDATE product SET price = 77");
+
+    assertThat(origin.listInvalidations(start)).containsExactly("product:*");
+    assertThatThrownBy(() -> origin.read("product:1")).hasMessageContaining("trigger");
+    installTable("product", "price");
+    assertThat(origin.readText("product:1")).contains("77");
+    assertThat(origin.read("product:1").version()).isGreaterThan(version);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"product", "book_low"})
+  void invalidatesTableAfterTriggerFlagIsRestoredInSameTransaction(String table)
+      throws SQLException {
+    runSql(
+        "BEGIN;"
+            + SET_FLAG_SQL.formatted(false, table)
+            + "INSERT INTO %s VALUES (3, 3);".formatted(table)
+            + SET_FLAG_SQL.formatted(true, table)
+            + "COMMIT");
+
+    assertThat(origin.listInvalidations(start)).contains(table.replace("_low", "") + ":*");
+  }
+
+  @Test
+  void invalidatesTableAfterUnrecordedWriterOutlastsTriggerFlag() throws SQLException {
+    runSql(SET_FLAG_SQL.formatted(false, "product"));
+    Connection writer = beginTransaction("UPDATE product SET price = 77");
+    runSql(SET_FLAG_SQL.formatted(true, "product"));
+    LogPosition restored = origin.probe();
+    long version = origin.read("product:1").version();
+
+    writer.commit();
+
+    assertThat(origin.listInvalidations(restored)).containsExactly("product:*");
+    assertThat(origin.read("product:1").version()).isGreaterThan(version);
+    assertThat(origin.listInvalidations(origin.probe())).isEmpty();
+  }
+
+  @Test
+  void refusesTriggerWhoseFunctionIsInAnotherSchema() throws SQLException {
+    runSql(
+        """
+        DO $$ BEGIN EXECUTE (
+          SELECT format('CREATE FUNCTION public.%1$I() RETURNS trigger LANGUAGE plpgsql
+                           AS ''BEGIN RETURN NULL; END'';
+                         CREATE OR REPLACE TRIGGER fencecache_record_write
+                           AFTER INSERT OR UPDATE OR DELETE ON product
+                           FOR EACH ROW EXECUTE FUNCTION public.%1$I();
+                         ALTER TABLE product ENABLE ALWAYS TRIGGER fencecache_record_write', trigger_function)
+            FROM fencecache.source_table WHERE table_name = 'product');
+        END $$
+        """);
+
+    assertThatThrownBy(() -> origin.read("product:1")).hasMessageContaining("trigger");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GRANT SELECT ON product, book, book_low TO PUBLIC",
+        "ALTER TABLE product ADD note text, ADD CHECK (stock >= 0), SET (fillfactor = 90)",
+        "ALTER TABLE product OWNER TO pg_monitor",
+        "ALTER TABLE product REPLICA IDENTITY FULL",
+        "ALTER TABLE book ADD FOREIGN KEY (shelf) REFERENCES product",
+        "ALTER COLLATION shop_order RENAME TO shelf_order",
+        "REINDEX TABLE product",
+        "VACUUM (FREEZE, ANALYZE)"
+      })
+  void invalidatesNothingAfterMaintenance(String statement) throws SQLException {
+    runSql(statement);
+
+    assertThat(origin.listInvalidations(start)).isEmpty();
+  }
+
+  @Test
+  void invalidatesListAfterVersionOfItsCollationChanges() throws SQLException {
+    runSql("UPDATE pg_collation SET collversion = '1' WHERE collname = 'shop_order'");
+    assertThat(origin.listInvalidations(start)).containsExactly("titles:*");
+    LogPosition outdated = origin.probe();
+
+    runSql("ALTER COLLATION shop_order REFRESH VERSION");
+
+    assertThat(origin.listInvalidations(outdated)).containsExactly("titles:*");
+  }
+
+  @Test
+  void invalidatesListAfterLocaleOfDatabaseChanges() throws SQLException {
+    runSql(
+        """
+        UPDATE pg_database SET datcollate = CASE datcollate WHEN 'C' THEN 'POSIX' ELSE 'C' END
+         WHERE datname = current_database()
+        """);
+
+    assertThat(origin.listInvalidations(start)).contains("authors:*").doesNotContain("titles:*");
+  }
+}
