@@ -40,12 +40,12 @@ class ViewInstallIT extends ViewFixture {
           CREATE INDEX            | "table": "product", "key": ["category_id"], "list": true, "where": {"is_active": false}
           invalid input syntax    | "table": "product", "where": {"rank": "high"}
           value=today             | "table": "event", "where": {"day": "today"}
-          table=event_old has no  | "table": "event", "key": ["day"], "list": true
+          public.event_old has no | "table": "event", "key": ["day"], "list": true
           type=regclass           | "table": "event", "columns": ["source"]
           field=title occurs      | "table": "product", "embed": {"title": {"table": "variant", "on": ["product_id"]}}
           needs the primary key   | "table": "product", "key": ["slug"], "embed": {"e": {"table": "variant", "on": ["sku"]}}
           of the form <text>      | "table": "product", "embed": {"e": {"table": "variant", "on": ["sku"]}}
-          embed=e: table=variant  | "table": "price_label", "embed": {"e": {"table": "variant", "on": ["label_id"]}}
+          embed=e: table=public.variant | "table": "price_label", "embed": {"e": {"table": "variant", "on": ["label_id"]}}
           needs view=other        | "table": "product", "reference": {"r": {"view": "other", "on": ["id"]}}
           of the form <text>      | "table": "product", "reference": {"r": {"view": "v", "on": ["slug"]}}
           v -> v form a cycle     | "table": "product", "reference": {"r": {"view": "v", "on": ["rank"]}}

@@ -32,6 +32,7 @@ final class SchemaFiles {
           "log.sql",
           "history.sql",
           "sharing.sql",
+          "json.sql",
           "write.sql",
           "request.sql",
           "permit.sql",

@@ -26,7 +26,7 @@ CREATE OR REPLACE FUNCTION fencecache.list_fields(
   key_columns name[], key_types text[], primary_key text, value bytea)
 RETURNS text[] LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  document CONSTANT json := convert_from(value, 'UTF8')::json;
+  document CONSTANT json := fencecache.parse_value(value, key_columns);
   part text := primary_key;
   field text;
 BEGIN
@@ -156,7 +156,7 @@ BEGIN
   value := parsed.v;
 END $$;
 
--- Returns the type as which a column's JSON field is parsed into the row f, and the SQL for the
+-- Returns the type as which a column's JSON field is parsed into the row f, if it is, and the SQL for the
 -- column's value in a new row and in the existing row t.
 CREATE OR REPLACE FUNCTION fencecache.map_field(
   column_name name, type_id oid, type_modifier integer,
@@ -188,6 +188,10 @@ BEGIN
                 ELSE fencecache.choose_value(t.%1$I, %2$s) END$sql$,
       column_name, insert_value, CASE leaf_id WHEN 'jsonb'::regtype THEN 'jsonb' ELSE 'json' END);
     field_type := 'json';
+  ELSIF leaf_id = 'json'::regtype THEN
+    insert_value := format('fencecache.extract_json(w.value, %L)::%s', column_name, field_type);
+    update_value := format('fencecache.choose_value(t.%I, %s)', column_name, insert_value);
+    field_type := NULL;
   ELSIF is_array OR is_json THEN
     update_value := format('fencecache.choose_value(t.%I, %s)', column_name, insert_value);
   ELSE
@@ -208,7 +212,12 @@ BEGIN
   END IF;
   SELECT min(field) FILTER (WHERE attname IS NULL) AS unknown_field,
          ROW(string_agg(quote_ident(attname), ', ') FILTER (WHERE is_writable),
-             ', pg_catalog.json_to_record(pg_catalog.convert_from(w.value, ''UTF8'')::pg_catalog.json) AS f ('
+             ', pg_catalog.json_to_record('
+               || CASE WHEN bool_and(field_type IS NOT NULL)
+                       THEN 'pg_catalog.convert_from(w.value, ''UTF8'')::pg_catalog.json'
+                       ELSE format('fencecache.parse_value(w.value, ARRAY[%s]::pg_catalog.name[])',
+                                   string_agg(quote_literal(attname), ', ') FILTER (WHERE field_type IS NOT NULL))
+                  END || ') AS f ('
                || string_agg(quote_ident(attname) || ' ' || field_type, ', ')
                   FILTER (WHERE is_writable) || ')',
              string_agg(insert_value, ', ') FILTER (WHERE is_writable),
