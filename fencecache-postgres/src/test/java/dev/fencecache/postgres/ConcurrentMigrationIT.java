@@ -94,8 +94,9 @@ class ConcurrentMigrationIT extends ViewFixture {
     Sql.runStatements(
         session,
         """
-        CREATE TEMPORARY TABLE pg_locks AS
-        SELECT '9/0' AS virtualtransaction, 1 AS pid, 'relation' AS locktype, 'ShareUpdateExclusiveLock' AS mode
+        CREATE TEMPORARY TABLE pg_locks (LIKE pg_catalog.pg_locks);
+        INSERT INTO pg_locks (virtualtransaction, pid, locktype, mode)
+        VALUES ('9/0', 1, 'relation', 'ShareUpdateExclusiveLock')
         """);
     Sql.runStatements(session, ROUND);
     runSql(ATTACH);
