@@ -1,4 +1,4 @@
-from harness import Cluster, Database, expect_failure
+from harness import Cluster, Database
 
 SCHEMA = """
 CREATE TABLE product (id int PRIMARY KEY, sku int, EXCLUDE (sku WITH =));
@@ -8,14 +8,12 @@ CREATE TRIGGER lock_id BEFORE INSERT ON product FOR EACH ROW EXECUTE FUNCTION lo
 """
 
 
-@expect_failure("the validation needs several transactions, and none has both rows")
 def test_file_with_late_exclusion_violation_changes_nothing(database: Database, cluster: Cluster) -> None:
     database.run_sql(SCHEMA)
     database.serve_table("product", cluster)
     text = "id,sku\n" + "".join(f"{row_id},{row_id % 4000}\n" for row_id in range(4001))
 
     result = cluster.run_command("import", "-", "--key-prefix=product:", "--timeout=60", check=False, input_text=text)
-    if "product_sku_excl" not in result.stderr:
-        raise RuntimeError(f"expected an exclusion violation: {result.stdout}{result.stderr}")
 
+    assert "line 4002" in result.stderr and "product_sku_excl" in result.stderr
     assert database.run_sql("SELECT count(*) FROM product") == [(0,)]

@@ -46,8 +46,7 @@ final class RowSizes {
                   table.key().createCondition());
       return Sql.queryRow(
               connection,
-              Sql.wrapInTransaction(
-                  query, "lock_timeout=2", "statement_timeout=1s"),
+              Sql.wrapInTransaction(query, "lock_timeout=2", "statement_timeout=1s"),
               (Object) primaryKeys.toArray(new String[0]))
           .getLongs("sizes");
     } catch (SQLException e) {

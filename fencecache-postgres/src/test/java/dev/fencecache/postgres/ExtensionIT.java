@@ -99,7 +99,10 @@ class ExtensionIT extends ViewFixture {
       List<String> keys = IntStream.range(100, 200).mapToObj(keyFormat::formatted).toList();
       origin.commit(keys.stream().map(key -> createWrite(key, "{}")).toArray(Write[]::new));
       origin.commit(keys.stream().map(key -> createWrite(key, "{}")).toArray(Write[]::new));
-      origin.commit(keys.stream().map(key -> new Write(Key.of(key), null, Write.ANY_VERSION)).toArray(Write[]::new));
+      origin.commit(
+          keys.stream()
+              .map(key -> new Write(Key.of(key), null, Write.ANY_VERSION))
+              .toArray(Write[]::new));
       assertThat(origin.readText(keys.getLast())).isNull();
     }
     Write write = createWrite("product:42", "{\"rank\":1}", origin.read("product:42").version());
@@ -122,11 +125,12 @@ class ExtensionIT extends ViewFixture {
     assertThat(DeploymentCheck.checkDeployment(url, List.of(), List.of()).toString())
         .contains("is recorded")
         .doesNotContain("ERROR");
-    try (var validator = new WriteValidator(url, Duration.ofSeconds(30))) {
-      assertThat(validator.findColumns(Key.of("product:1"))).containsKey("note");
-      assertThat(validator.validateWrites(List.of(createWrite("product:2", "{}")))).isNull();
-      assertThat(validator.validateWrites(List.of(createWrite("product:2", "{\"seller_id\":9}"))))
+    try (var writer = new BulkWriter(url, Duration.ofSeconds(30))) {
+      assertThat(writer.findColumns(Key.of("product:1"))).containsKey("note");
+      assertThat(writer.addWrites(List.of(createWrite("product:2", "{}")))).isNull();
+      assertThat(writer.addWrites(List.of(createWrite("product:2", "{\"seller_id\":9}"))))
           .isNotNull();
+      writer.commit();
     }
     assertThat(
             KeyScanner.createScanners(session, List.of("product"), List.of())

@@ -35,7 +35,8 @@ class JsonEscapeIT extends PostgresFixture {
       origin.commit(createWrite("item:😀", "{\"payload\":" + json + "}"));
 
       assertThat(origin.readText("item:😀"))
-          .isEqualTo("{\"id\":\"😀\",\"title\":\"😀\",\"payload\":%1$s,\"😀\":%1$s}".formatted(json));
+          .isEqualTo(
+              "{\"id\":\"😀\",\"title\":\"😀\",\"payload\":%1$s,\"😀\":%1$s}".formatted(json));
     }
     assertThatThrownBy(
             () -> origin.commit(createWrite("item:a", "{\"title\":\"\\u0000\",\"payload\":1}")))

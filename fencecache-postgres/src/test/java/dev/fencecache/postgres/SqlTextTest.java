@@ -21,7 +21,11 @@ class SqlTextTest {
     try (Stream<Path> paths = Files.walk(Path.of(directory))) {
       for (Path path : paths.filter(Files::isRegularFile).toList()) {
         String text = Files.readString(path).replaceAll("-- .*", "");
-        Pattern.compile(regex).matcher(text).results().map(MatchResult::group).forEach(matches::add);
+        Pattern.compile(regex)
+            .matcher(text)
+            .results()
+            .map(MatchResult::group)
+            .forEach(matches::add);
       }
     }
     return matches;

@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.fencecache.cli.common.ClientOptions;
 import dev.fencecache.cli.common.Console;
 import dev.fencecache.cli.common.ExitCodes;
+import dev.fencecache.cli.importing.Importer.BatchLimit;
 import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.Transaction;
+import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.config.Deployment;
 import java.io.BufferedReader;
@@ -15,6 +18,8 @@ import java.io.OutputStream;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -30,7 +35,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "import",
     description =
-        "Commit the rows of a CSV or JSON Lines file. Nothing is committed unless the whole file is valid.")
+        "Commit the rows of a CSV or JSON Lines file in one transaction. The built-in store commits a file of over 10,000 rows or 16 MiB in batches, once all of it is validated.")
 public final class ImportCommand implements Callable<Integer> {
   private static final int MAX_PENDING_BATCH_COUNT = 4;
 
@@ -96,12 +101,22 @@ public final class ImportCommand implements Callable<Integer> {
   private boolean singleHeader;
 
   @Option(
+      names = "--batch-size",
+      paramLabel = "ROWS",
+      description =
+          "Commit in transactions of at most this many rows. A failure then leaves the file partly imported.")
+  private @Nullable Integer batchSize;
+
+  @Option(
       names = "--dry-run",
       description = "Validate the file and print its rows as JSON Lines. Needs no cluster.")
   private boolean dryRun;
 
   @Override
   public Integer call() throws IOException {
+    if (batchSize != null) {
+      Limits.checkRange("--batch-size", batchSize, 1, Limits.MAX_TRANSACTION_ROW_COUNT);
+    }
     boolean standardInput = inputFile.toString().equals("-");
     if (Files.isDirectory(inputFile)) {
       throw new IllegalArgumentException("path=" + inputFile + " is a directory");
@@ -140,18 +155,64 @@ public final class ImportCommand implements Callable<Integer> {
                         Map.of("key", row.key(), "value", new String(row.value(), UTF_8)))));
         return;
       }
-      if (target != null) {
-        target.validateRows(importer);
-      }
-      try (FenceCacheClient client = clientOptions.connect(Permission.COMMIT)) {
-        // The constraints of a table can make a row depend on earlier ones.
-        importer.commitRows(client::commitAsync, target == null ? MAX_PENDING_BATCH_COUNT : 1);
+      if (target == null) {
+        commitToStore(importer);
+      } else {
+        commitToPostgres(importer, target);
       }
       console.printLine("Imported %,d %s", rowCount, rowCount == 1 ? "row" : "rows");
     } catch (InputException e) {
       throw new IllegalArgumentException(
           Console.escapeControlCharacters(inputFile + ", " + e.getMessage()), e);
     }
+  }
+
+  private void commitToPostgres(Importer importer, PostgresTarget target) throws IOException {
+    if (batchSize != null) {
+      // The constraints of a table can make a row depend on earlier ones.
+      importer.commitBatches(createBatchLimit(batchSize), target::commitBatch, 1);
+      return;
+    }
+    try {
+      target.commitRows(importer::readChunks);
+    } catch (IllegalStateException e) {
+      throw new IllegalStateException(
+          e.getMessage()
+              + (PostgresTarget.hasUnknownOutcome(e)
+                  ? "; either all rows are committed or none, and the import can be run again"
+                  : "; no row is committed. If the file is too large for one transaction, pass --batch-size"),
+          e);
+    }
+  }
+
+  private void commitToStore(Importer importer) throws IOException {
+    BatchLimit limit = BatchLimit.NONE;
+    if (batchSize != null) {
+      limit = createBatchLimit(batchSize);
+    } else if (!importer.fitsInTransaction()) {
+      limit = BatchLimit.DEFAULT;
+      console
+          .getErr()
+          .printf(
+              Locale.ROOT,
+              "The file exceeds one transaction of %,d rows or %,d bytes, so it is committed in batches%n",
+              Limits.MAX_TRANSACTION_ROW_COUNT,
+              Limits.MAX_TRANSACTION_BYTES);
+    }
+    try (FenceCacheClient client = clientOptions.connect(Permission.COMMIT)) {
+      importer.commitBatches(
+          limit, rows -> client.commitAsync(createTransaction(rows)), MAX_PENDING_BATCH_COUNT);
+    }
+  }
+
+  private static BatchLimit createBatchLimit(int rowCount) {
+    return new BatchLimit(rowCount, BatchLimit.DEFAULT.valueBytes());
+  }
+
+  private static Transaction createTransaction(List<Row> rows) {
+    Transaction.Builder transaction = Transaction.builder();
+    rows.forEach(row -> transaction.put(row.key(), row.value()));
+    return transaction.build();
   }
 
   /** Returns null for the built-in store. */

@@ -1,7 +1,9 @@
 package dev.fencecache.cli.importing;
 
-import dev.fencecache.client.Transaction;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.fencecache.client.exception.CommitOutcomeUnknownException;
+import dev.fencecache.core.data.Limits;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -20,15 +22,23 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Validates a whole file and then commits its rows in batches. Not thread-safe. */
+/** Validates a whole file and then commits its rows. Not thread-safe. */
 final class Importer {
-  // Small transactions keep the latency of other writers low during an import.
-  private static final int BATCH_ROW_COUNT = 1000;
-  private static final int BATCH_BYTES = 512 * 1024;
+  /** A batch ends at {@code rowCount} rows, or once its values have {@code valueBytes}. */
+  record BatchLimit(int rowCount, int valueBytes) {
+    /** Small transactions keep the latency of other writers low during an import. */
+    static final BatchLimit DEFAULT = new BatchLimit(1000, 512 * 1024);
+
+    static final BatchLimit NONE = new BatchLimit(Integer.MAX_VALUE, Integer.MAX_VALUE);
+  }
 
   private static final long PROGRESS_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private record Occurrence(long rowIndex, long lineNumber) {}
+  private record Occurrence(long rowIndex, long lineNumber, int byteCount) {
+    Occurrence(long rowIndex, Row row) {
+      this(rowIndex, row.lineNumber(), row.key().getBytes(UTF_8).length + row.value().length);
+    }
+  }
 
   private record Batch(
       long firstLineNumber, long lastLineNumber, int rowCount, CompletableFuture<?> commit) {}
@@ -40,7 +50,7 @@ final class Importer {
   private final List<Row> bufferedRows = new ArrayList<>();
   private long bufferedBytes;
   private long rowIndex;
-  private long committedRowCount;
+  private long writtenRowCount;
   private long lastProgressNanos = System.nanoTime();
 
   Importer(RowSource source, PrintWriter progressOutput) {
@@ -52,8 +62,7 @@ final class Importer {
   int validateRows(boolean allowRepeatedKeys) throws IOException {
     source.readRows(
         row -> {
-          Occurrence previous =
-              lastOccurrences.put(row.key(), new Occurrence(rowIndex++, row.lineNumber()));
+          Occurrence previous = lastOccurrences.put(row.key(), new Occurrence(rowIndex++, row));
           if (previous != null && !allowRepeatedKeys) {
             throw new InputException(
                 row.lineNumber(),
@@ -70,24 +79,44 @@ final class Importer {
     return lastOccurrences.size();
   }
 
+  /** Returns whether the rows fit in one transaction of the API. Requires {@link #validateRows}. */
+  boolean fitsInTransaction() {
+    return lastOccurrences.size() <= Limits.MAX_TRANSACTION_ROW_COUNT
+        && lastOccurrences.values().stream().mapToLong(Occurrence::byteCount).sum()
+            <= Limits.MAX_TRANSACTION_BYTES;
+  }
+
   /** Passes the last row of each key to {@code consumer}. Requires {@link #validateRows}. */
   void readLastRows(Consumer<Row> consumer) throws IOException {
     rowIndex = 0;
     source.readRows(
         row -> {
-          if (new Occurrence(rowIndex++, row.lineNumber()).equals(lastOccurrences.get(row.key()))) {
+          if (new Occurrence(rowIndex++, row).equals(lastOccurrences.get(row.key()))) {
             consumer.accept(row);
           }
         });
   }
 
-  /** Passes the rows of {@link #readLastRows} to {@code consumer}, one transaction at a time. */
-  void readBatches(Consumer<List<Row>> consumer) throws IOException {
+  /**
+   * Passes the rows of one large transaction to {@code consumer} in chunks, and prints progress.
+   */
+  void readChunks(Consumer<List<Row>> consumer) throws IOException {
+    writtenRowCount = 0;
+    readBatches(
+        BatchLimit.DEFAULT,
+        rows -> {
+          consumer.accept(rows);
+          recordProgress("Wrote", rows.size());
+        });
+  }
+
+  /** Passes the rows of {@link #readLastRows} to {@code consumer}, one batch at a time. */
+  private void readBatches(BatchLimit limit, Consumer<List<Row>> consumer) throws IOException {
     readLastRows(
         row -> {
           bufferedRows.add(row);
           bufferedBytes += row.value().length;
-          if (bufferedRows.size() == BATCH_ROW_COUNT || bufferedBytes >= BATCH_BYTES) {
+          if (bufferedRows.size() == limit.rowCount() || bufferedBytes >= limit.valueBytes()) {
             consumer.accept(takeBufferedRows());
           }
         });
@@ -96,20 +125,20 @@ final class Importer {
     }
   }
 
-  /** Commits the batches of {@link #readBatches}, up to {@code maxPendingCount} at once. */
-  void commitRows(Function<Transaction, CompletableFuture<?>> committer, int maxPendingCount)
+  /** Commits each batch in a transaction of its own, up to {@code maxPendingCount} at once. */
+  void commitBatches(
+      BatchLimit limit, Function<List<Row>, CompletableFuture<?>> committer, int maxPendingCount)
       throws IOException {
     readBatches(
+        limit,
         rows -> {
-          Transaction.Builder transaction = Transaction.builder();
-          rows.forEach(row -> transaction.put(row.key(), row.value()));
           waitForBatches(maxPendingCount - 1);
           pendingBatches.add(
               new Batch(
                   rows.getFirst().lineNumber(),
                   rows.getLast().lineNumber(),
                   rows.size(),
-                  committer.apply(transaction.build())));
+                  committer.apply(rows)));
         });
     waitForBatches(0);
   }
@@ -132,7 +161,7 @@ final class Importer {
             Locale.ROOT,
             "the import stopped, and can be run again: %s. The %d rows before line %d are committed; %s; no later row was sent",
             Objects.requireNonNullElse(error.getCause(), error).getMessage(),
-            committedRowCount,
+            writtenRowCount,
             failedBatch.firstLineNumber(),
             outcomes),
         error);
@@ -144,8 +173,10 @@ final class Importer {
       batch.commit().join();
       return lines + " are committed";
     } catch (CompletionException e) {
+      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
       return lines
-          + (e.getCause() instanceof CommitOutcomeUnknownException
+          + (cause instanceof CommitOutcomeUnknownException
+                  || PostgresTarget.hasUnknownOutcome(cause)
               ? " may be committed"
               : " are not committed");
     }
@@ -159,15 +190,20 @@ final class Importer {
       } catch (CompletionException e) {
         throw createFailure(batch, e);
       }
-      committedRowCount += batch.rowCount();
-      if (isProgressDue()) {
-        progressOutput.printf(
-            Locale.ROOT,
-            "Committed %,d of %,d rows (%d%%)%n",
-            committedRowCount,
-            lastOccurrences.size(),
-            100 * committedRowCount / lastOccurrences.size());
-      }
+      recordProgress("Committed", batch.rowCount());
+    }
+  }
+
+  private void recordProgress(String verb, int rowCount) {
+    writtenRowCount += rowCount;
+    if (isProgressDue()) {
+      progressOutput.printf(
+          Locale.ROOT,
+          "%s %,d of %,d rows (%d%%)%n",
+          verb,
+          writtenRowCount,
+          lastOccurrences.size(),
+          100 * writtenRowCount / lastOccurrences.size());
     }
   }
 

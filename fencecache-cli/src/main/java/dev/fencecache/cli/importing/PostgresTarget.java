@@ -7,8 +7,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.PostgresConfig;
-import dev.fencecache.postgres.UniqueIndexCheck;
-import dev.fencecache.postgres.WriteValidator;
+import dev.fencecache.postgres.BulkWriter;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.io.IOException;
@@ -16,23 +15,32 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What an import needs to know of the PostgreSQL tables that it writes. Not thread-safe. */
+/** The PostgreSQL tables that an import writes. Not thread-safe. */
 final class PostgresTarget implements AutoCloseable {
   private static final JsonFactory FACTORY = new JsonFactory();
 
-  private interface BatchCheck {
-    WriteValidator.@Nullable Refusal findRefusal(List<Write> writes) throws SQLException;
+  /** The rows of a transaction, which are read again for each attempt. */
+  interface ChunkSource {
+    void readChunks(Consumer<List<Row>> consumer) throws IOException;
   }
 
+  private interface SqlAction {
+    void run() throws SQLException;
+  }
+
+  private final Duration retryTimeout;
   private final JdbcUrl url;
-  private final WriteValidator validator;
+  private final BulkWriter writer;
 
   PostgresTarget(Deployment deployment, Duration timeout) {
+    retryTimeout = timeout;
     url = PostgresConfig.findPrimary(deployment).url();
     try {
-      validator = new WriteValidator(url, timeout);
+      writer = new BulkWriter(url, timeout);
     } catch (SQLException e) {
       throw createError(e);
     }
@@ -40,7 +48,7 @@ final class PostgresTarget implements AutoCloseable {
 
   /** Returns the field for a CSV cell, which it reads as {@code COPY} does. */
   Object convertCell(long lineNumber, String key, String columnName, @Nullable String cell) {
-    WriteValidator.Column column = findColumn(key, columnName);
+    BulkWriter.Column column = findColumn(key, columnName);
     if (cell == null && column != null && column.isNullable()) {
       return new RawValue("null");
     }
@@ -63,41 +71,58 @@ final class PostgresTarget implements AutoCloseable {
   }
 
   /** Returns null unless the values of the key's table are rows as JSON that have this column. */
-  WriteValidator.@Nullable Column findColumn(String key, String columnName) {
+  BulkWriter.@Nullable Column findColumn(String key, String columnName) {
     try {
-      return validator.findColumns(Key.of(key)).get(columnName);
+      return writer.findColumns(Key.of(key)).get(columnName);
     } catch (SQLException e) {
       throw createError(e);
     }
   }
 
-  /** Throws {@link InputException} for a row that its table would refuse. */
-  void validateRows(Importer importer) throws IOException {
-    importer.readBatches(rows -> validateBatch(rows, validator::validateWrites));
-    UniqueIndexCheck check;
-    try {
-      check = validator.endValidation();
-    } catch (SQLException e) {
-      throw createError(e);
-    }
-    if (check != null) {
-      importer.readBatches(
-          rows ->
-              validateBatch(
-                  rows,
-                  writes -> {
-                    check.collectDuplicates(writes);
-                    return null;
-                  }));
-      importer.readBatches(rows -> validateBatch(rows, check::confirmDuplicates));
+  /**
+   * Commits all rows of {@code source} in one transaction, or none. After a conflict with another
+   * session, it releases its locks and starts again.
+   *
+   * @throws InputException for a row that its table refuses
+   */
+  void commitRows(ChunkSource source) throws IOException {
+    Long firstConflictNanos = null;
+    while (true) {
+      try {
+        source.readChunks(this::addRows);
+        runAction(writer::commit);
+        return;
+      } catch (IllegalStateException e) {
+        firstConflictNanos = Objects.requireNonNullElse(firstConflictNanos, System.nanoTime());
+        if (!(e.getCause() instanceof SQLException cause && BulkWriter.isConflict(cause))
+            || System.nanoTime() - firstConflictNanos > retryTimeout.toNanos()) {
+          throw e;
+        }
+        runAction(writer::rollBack);
+      }
     }
   }
 
-  private void validateBatch(List<Row> rows, BatchCheck check) {
-    WriteValidator.Refusal refusal;
+  /** Commits {@code rows} in a transaction of their own, and returns the completed outcome. */
+  CompletableFuture<?> commitBatch(List<Row> rows) {
+    try {
+      commitRows(consumer -> consumer.accept(rows));
+      return CompletableFuture.completedFuture(true);
+    } catch (IOException | InputException | IllegalStateException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** Returns whether the transaction that failed with {@code error} may be committed. */
+  static boolean hasUnknownOutcome(Throwable error) {
+    return error.getCause() instanceof BulkWriter.UnknownOutcomeException;
+  }
+
+  private void addRows(List<Row> rows) {
+    BulkWriter.Refusal refusal;
     try {
       refusal =
-          check.findRefusal(
+          writer.addWrites(
               rows.stream()
                   .map(row -> new Write(Key.of(row.key()), row.value(), Write.ANY_VERSION))
                   .toList());
@@ -111,8 +136,12 @@ final class PostgresTarget implements AutoCloseable {
 
   @Override
   public void close() {
+    runAction(writer::close);
+  }
+
+  private void runAction(SqlAction action) {
     try {
-      validator.close();
+      action.run();
     } catch (SQLException e) {
       throw createError(e);
     }
@@ -128,7 +157,6 @@ final class PostgresTarget implements AutoCloseable {
 
   private IllegalStateException createError(SQLException cause) {
     return new IllegalStateException(
-        "cannot validate the rows in PostgreSQL at " + url + ": " + Sql.describeFailure(cause),
-        cause);
+        "cannot write to PostgreSQL at " + url + ": " + Sql.describeFailure(cause), cause);
   }
 }

@@ -2,6 +2,7 @@ package dev.fencecache.cli.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.cli.CommandResult;
 import dev.fencecache.cli.TestCluster;
@@ -9,7 +10,7 @@ import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.runtime.Permission;
-import dev.fencecache.postgres.WriteValidator;
+import dev.fencecache.postgres.BulkWriter;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,7 @@ class TableImportIT extends DatabaseFixture {
     cluster.runCommand("get", "product:1", "--fail-if-absent").assertError(1, "no such row");
 
     assertThat(importText(rows).assertSuccess()).contains("Imported 11,500 rows");
+    assertThat(cluster.runCommand("get", "product:1", "--json").assertSuccess()).contains("sku");
   }
 
   @Test
@@ -107,7 +110,6 @@ class TableImportIT extends DatabaseFixture {
         .assertSuccess();
     cluster.runCommand("up").assertSuccess();
 
-    // The validation would draw 2 for the new row, and the commit 3.
     importText("id,Serial No\n7,1\n8,2\n").assertError(2, "line 3", "Serial No", "BY DEFAULT");
     importText("id,Serial No\n7,1001\n").assertError(2, "line 2", "Serial No");
     cluster.runCommand("get", "product:8", "--fail-if-absent").assertError(1, "no such row");
@@ -137,9 +139,9 @@ class TableImportIT extends DatabaseFixture {
   @Test
   void leavesNoTransactionOpenWhileTheFileIsParsed() throws SQLException {
     var url = new JdbcUrl(server.getUrl());
-    try (var validator = new WriteValidator(url, Duration.ZERO);
+    try (var writer = new BulkWriter(url, Duration.ZERO);
         Connection connection = url.openConnection(Duration.ofMinutes(1))) {
-      assertThat(validator.findColumns(Key.of("product:1"))).containsKey("sku");
+      assertThat(writer.findColumns(Key.of("product:1"))).containsKey("sku");
 
       assertThat(
               Sql.queryRows(
@@ -150,52 +152,110 @@ class TableImportIT extends DatabaseFixture {
   }
 
   @Test
-  void endsLargeValidationTransactionThatBlocksApplication() throws Exception {
-    var url = new JdbcUrl(server.getUrl());
-    try (var validator = new WriteValidator(url, Duration.ofMinutes(1));
-        Connection connection = url.openConnection(Duration.ofMinutes(1))) {
-      for (int firstId = 1; firstId <= 10_000; firstId += 1000) {
-        assertThat(validator.validateWrites(createWrites(firstId, 1000))).isNull();
-      }
-      var insert =
-          new FutureTask<>(() -> Sql.runStatements(connection, "INSERT INTO product VALUES (1)"));
-      Thread thread = Thread.startVirtualThread(insert);
+  void startsAgainAfterSerializationFailure() throws IOException, SQLException {
+    server.runSql(
+        """
+        ALTER DATABASE postgres SET default_transaction_isolation = serializable;
+        CREATE SEQUENCE attempt_count;
+        CREATE FUNCTION fail_first_attempt() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN
+          NEW.note := current_setting('transaction_isolation');
+          IF NEW.id = 1500 AND nextval('public.attempt_count') = 1 THEN RAISE serialization_failure; END IF;
+          RETURN NEW;
+        END $$;
+        CREATE TRIGGER fail_first_attempt BEFORE INSERT ON product
+          FOR EACH ROW EXECUTE FUNCTION fail_first_attempt()
+        """);
 
-      for (int id = 10_001; !thread.join(Duration.ofMillis(50)); id++) {
-        assertThat(validator.validateWrites(createWrites(id, 1))).isNull();
-      }
+    importText(formatIds(1500)).assertSuccess();
+
+    assertThat(countRows("product WHERE note = 'serializable'")).isEqualTo(1500);
+  }
+
+  @Test
+  void yieldsToApplicationInsteadOfDeadlocking() throws Exception {
+    try (var writer = new BulkWriter(new JdbcUrl(server.getUrl()), Duration.ofMinutes(1));
+        Connection connection = server.openConnection()) {
+      assertThat(writer.addWrites(createWrites(1, 1))).isNull();
+      Sql.runStatements(
+          connection, "BEGIN; SET LOCAL deadlock_timeout = '1min'; INSERT INTO product VALUES (2)");
+      var insert =
+          new FutureTask<>(
+              () -> Sql.runStatements(connection, "INSERT INTO product VALUES (1); COMMIT"));
+      Thread.startVirtualThread(insert);
+
+      assertThatThrownBy(() -> writer.addWrites(createWrites(2, 1)))
+          .isInstanceOfSatisfying(
+              SQLException.class, e -> assertThat(BulkWriter.isConflict(e)).isTrue());
+      writer.rollBack();
 
       assertThat(insert.get()).isEmpty();
     }
   }
 
   @Test
-  void endsValidationTransactionBeforeAdvisoryLocksFillLockTable() throws SQLException {
+  void commitsNothingAfterTheCachedTablesChange() throws SQLException {
+    server.runSql("CREATE TABLE seller (id int PRIMARY KEY)");
+    try (var writer = new BulkWriter(new JdbcUrl(server.getUrl()), Duration.ofMinutes(1))) {
+      CommandResult.runCommand("postgres", "install", "--url", server.getUrl(), "--table=seller")
+          .assertSuccess();
+      assertThat(writer.addWrites(createWrites(1, 1))).isNull();
+
+      assertThatThrownBy(writer::commit).hasMessageContaining("cached tables has changed");
+    }
+    assertThat(countRows("product")).isZero();
+  }
+
+  @Test
+  void needsBatchesIfAdvisoryLocksFillLockTable() throws IOException, SQLException {
     server.runSql(
         """
         CREATE FUNCTION lock_id() RETURNS trigger LANGUAGE plpgsql AS
         'BEGIN PERFORM pg_advisory_xact_lock(NEW.id::integer, generate_series(1, 100)); RETURN NEW; END';
         CREATE TRIGGER lock_id BEFORE INSERT ON product FOR EACH ROW EXECUTE FUNCTION lock_id()
         """);
-    try (var validator = new WriteValidator(new JdbcUrl(server.getUrl()), Duration.ofMinutes(1))) {
-      for (int firstId = 1; firstId <= 1000; firstId += 10) {
-        assertThat(validator.validateWrites(createWrites(firstId, 10))).isNull();
-      }
-    }
+    cluster.runCommand("down").assertSuccess();
+
+    importText(formatIds(1000)).assertError(1, "no row is committed", "--batch-size");
+    assertThat(countRows("product")).isZero();
+
+    importText(formatIds(1000), "--batch-size=10").assertSuccess();
+    assertThat(countRows("product")).isEqualTo(1000);
   }
 
   @Test
-  void findsUniqueViolationAcrossValidationTransactions() throws IOException {
-    // The locks of id=1 end the transaction of the first batch.
+  void reportsTheBatchesBeforeARefusedRow() throws IOException, SQLException {
+    importText("id,sku\n1,1\n2,2\n3,3\n4,1\n5,5\n", "--batch-size=2")
+        .assertError(1, "line 5", "The 2 rows before line 4", "lines 4 to 5 are not committed");
+
+    assertThat(countRows("product")).isEqualTo(2);
+  }
+
+  @Test
+  void reportsUnknownOutcomeOfInterruptedCommit() throws IOException {
+    // COMMIT runs the query of a cursor WITH HOLD.
+    server.runSql(
+        """
+        CREATE FUNCTION interrupt_commit() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN
+          EXECUTE 'DECLARE c CURSOR WITH HOLD FOR SELECT pg_terminate_backend(pg_backend_pid()), pg_sleep(60)';
+          RETURN NEW;
+        END $$;
+        CREATE TRIGGER interrupt_commit BEFORE INSERT ON product
+          FOR EACH ROW EXECUTE FUNCTION interrupt_commit()
+        """);
+
+    importText("id\n1\n").assertError(1, "either all rows are committed or none");
+  }
+
+  @Test
+  void findsUniqueViolationAcrossChunks() throws IOException {
     server.runSql(
         """
         INSERT INTO product (id, sku) VALUES (0, 0), (2, -2);
         CREATE UNIQUE INDEX product_note_key ON product (lower(note)) WHERE sku > 0;
         CREATE FUNCTION prepare_row() RETURNS trigger LANGUAGE plpgsql AS $$
         BEGIN
-          PERFORM pg_advisory_xact_lock(1, generate_series(0,
-            current_setting('max_locks_per_transaction')::int * current_setting('max_connections')::int / 2))
-            WHERE NEW.id = 1;
           NEW.sku := nullif(NEW.sku, 9);
           RETURN NEW;
         END $$;
@@ -237,8 +297,24 @@ class TableImportIT extends DatabaseFixture {
         .toList();
   }
 
-  private CommandResult importText(String text) throws IOException {
+  private static String formatIds(int rowCount) {
+    return IntStream.rangeClosed(1, rowCount)
+        .mapToObj(id -> id + "\n")
+        .collect(Collectors.joining("", "id\n", ""));
+  }
+
+  private long countRows(String fromClause) throws SQLException {
+    try (Connection connection = server.openConnection()) {
+      return Sql.queryRow(connection, "SELECT count(*) FROM " + fromClause).getLong("count");
+    }
+  }
+
+  private CommandResult importText(String text, String... options) throws IOException {
     Path file = Files.writeString(directory.resolve("rows.csv"), text);
-    return cluster.runCommand("import", file, "--key-prefix=product:", "--timeout=60");
+    return cluster.runCommand(
+        Stream.concat(
+                Stream.of("import", file, "--key-prefix=product:", "--timeout=60"),
+                Stream.of(options))
+            .toArray());
   }
 }

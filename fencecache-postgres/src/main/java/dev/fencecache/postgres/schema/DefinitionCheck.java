@@ -53,7 +53,9 @@ public final class DefinitionCheck {
       Sql.queryInTransaction(connection, OWNER_QUERY)
           .forEach(row -> report.warnings.add(row.getString("problem") + ADVICE));
       Row shadowing =
-          Sql.queryInTransaction(connection, "SELECT fencecache.describe_shadowed_table() AS problem").getFirst();
+          Sql.queryInTransaction(
+                  connection, "SELECT fencecache.describe_shadowed_table() AS problem")
+              .getFirst();
       if (!shadowing.isNull("problem")) {
         report.warnings.add(shadowing.getString("problem"));
       }
@@ -83,7 +85,8 @@ public final class DefinitionCheck {
     Row row =
         Sql.queryRow(
             connection,
-            Sql.wrapInTransaction("SELECT fencecache.find_problem(fencecache.list_facts(?)) AS problem"),
+            Sql.wrapInTransaction(
+                "SELECT fencecache.find_problem(fencecache.list_facts(?)) AS problem"),
             definition.keyPrefix());
     if (!row.isNull("problem")) {
       throw new IllegalArgumentException(

@@ -71,7 +71,9 @@ public final class KeyScanner {
   public long estimateKeyCount() throws SQLException {
     Matcher matcher =
         ROW_ESTIMATE.matcher(
-            Sql.queryInTransaction(connection, "EXPLAIN " + createKeyQuery()).getFirst().getString("QUERY PLAN"));
+            Sql.queryInTransaction(connection, "EXPLAIN " + createKeyQuery())
+                .getFirst()
+                .getString("QUERY PLAN"));
     return matcher.find() ? Long.parseLong(matcher.group(1)) : 0;
   }
 

@@ -82,8 +82,7 @@ final class ScriptPlanner {
       }
     }
     // The lock timeout bounds how long the user's statements queue behind the script.
-    var parts =
-        new ArrayList<>(List.of(SchemaFiles.readFile("begin-script.sql")));
+    var parts = new ArrayList<>(List.of(SchemaFiles.readFile("begin-script.sql")));
     if (catalog.isInstalled()) {
       parts.add(Scripts.createDefinitionCheck(catalog.definitionId()));
     }
@@ -143,7 +142,8 @@ final class ScriptPlanner {
 
   private static boolean isSchemaAltered(Connection connection) throws SQLException {
     try {
-      return Sql.queryInTransaction(connection, "SELECT fencecache.is_schema_altered()").getFirst()
+      return Sql.queryInTransaction(connection, "SELECT fencecache.is_schema_altered()")
+          .getFirst()
           .isTrue("is_schema_altered");
     } catch (SQLException e) {
       if (!Sql.hasState(e, UNDEFINED_FUNCTION_STATE)) {
@@ -174,7 +174,12 @@ final class ScriptPlanner {
 
   private void planTrigger(TableName table) throws SQLException {
     var function = new TriggerFunction(table, definitions);
-    Row state = Sql.queryRow(connection, Sql.wrapInTransaction(TRIGGER_QUERY), table.toSql(), table.toTriggerFunction());
+    Row state =
+        Sql.queryRow(
+            connection,
+            Sql.wrapInTransaction(TRIGGER_QUERY),
+            table.toSql(),
+            table.toTriggerFunction());
     boolean hasTable = state.isTrue("has_table");
     boolean mustDrop = !function.isNeeded() || state.isTrue("is_on_other_table");
     int statementCount = triggerStatements.size();

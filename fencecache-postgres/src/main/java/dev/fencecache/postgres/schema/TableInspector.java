@@ -64,7 +64,9 @@ final class TableInspector {
     requestedName = name;
     String qualifiedName = Sql.resolveRelation(connection, name);
     List<Row> matches =
-        qualifiedName == null ? List.of() : Sql.queryInTransaction(connection, TABLE_QUERY, qualifiedName);
+        qualifiedName == null
+            ? List.of()
+            : Sql.queryInTransaction(connection, TABLE_QUERY, qualifiedName);
     if (matches.isEmpty()) {
       throw createError("does not exist (as in SQL, upper-case letters need double quotes)");
     }

@@ -7,39 +7,22 @@ import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.CachedTable;
 import dev.fencecache.postgres.schema.TableCatalog;
-import dev.fencecache.postgres.schema.TableName;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.core.BaseConnection;
-import org.postgresql.core.TransactionState;
 
 /**
- * Finds the writes that PostgreSQL would refuse, by applying them in transactions that never
- * commit. Not thread-safe.
- *
- * <p>Successive calls share a transaction. A large one ends once it blocks another session, and any
- * ends before its triggers' advisory locks fill the server's lock table.
+ * Applies any number of writes in one PostgreSQL transaction, at the database's default isolation
+ * level. The triggers record them as they do the application's SQL. Not thread-safe.
  */
-public final class WriteValidator implements AutoCloseable {
+public final class BulkWriter implements AutoCloseable {
   private static final Duration SOCKET_TIMEOUT = Duration.ofMinutes(1);
-  private static final int LARGE_ROW_COUNT = 10_000;
-
-  /**
-   * A trigger that updates one row for each write gets slower with each version of that row in the
-   * transaction. A large transaction therefore also ends once a call takes this much longer than
-   * twice its first.
-   */
-  private static final Duration MAX_SLOWDOWN = Duration.ofSeconds(5);
 
   /** The lock timeout is below the default deadlock_timeout, so the application's writers win. */
   private static final String APPLY_SQL =
@@ -57,11 +40,13 @@ public final class WriteValidator implements AutoCloseable {
   private static final String BLOCKED_SESSION_QUERY =
       "SELECT pid FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))";
 
-  private static final String ADVISORY_LOCK_QUERY =
+  /** The commit waits for the synchronous standbys, whatever the role has set. */
+  private static final String PREPARE_COMMIT_SQL =
       """
-      SELECT 2 * count(*) > current_setting('max_locks_per_transaction')::bigint
-                            * current_setting('max_connections')::bigint AS fills_half
-        FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'advisory'
+      SELECT definition_id = ?::uuid AS has_same_tables, set_config('client_min_messages', 'warning', true),
+             set_config('synchronous_commit', CASE current_setting('synchronous_commit')
+                          WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true)
+        FROM fencecache.installation
       """;
 
   private static final String COLUMN_QUERY =
@@ -72,33 +57,31 @@ public final class WriteValidator implements AutoCloseable {
        WHERE attrelid = to_regclass(?) AND attnum > 0
       """;
 
-  private static final String SELF_REFERENCE_QUERY =
-      "SELECT true FROM pg_constraint WHERE conrelid = to_regclass(?) AND confrelid = conrelid";
-
   /** The properties of a column that decide how its text becomes a field of a value. */
   public record Column(boolean isNullable, boolean isJson) {}
 
   /** Why the write at {@code writeIndex} is invalid. */
   public record Refusal(int writeIndex, String reason) {}
 
+  /** A failure of {@code COMMIT} after which the transaction may be committed. */
+  public static final class UnknownOutcomeException extends SQLException {
+    UnknownOutcomeException(SQLException cause) {
+      super(Sql.describeFailure(cause), "08007", cause);
+    }
+  }
+
   private final Connection connection;
   private final TableCatalog catalog;
   private final Duration retryTimeout;
   private final Map<String, Map<String, Column>> columnsByPrefix = new HashMap<>();
-  private final Set<TableName> writtenTables = new HashSet<>();
-  private int lockedRowCount;
-  private long firstCallNanos;
-  private long lastCallNanos;
-  private boolean seesAllEarlierWrites = true;
 
   /** Connects. Writes that meet a lock are repeated for up to {@code retryTimeout}. */
-  public WriteValidator(JdbcUrl primaryUrl, Duration retryTimeout) throws SQLException {
+  public BulkWriter(JdbcUrl primaryUrl, Duration retryTimeout) throws SQLException {
     this.retryTimeout = retryTimeout;
     connection = primaryUrl.openConnection(SOCKET_TIMEOUT);
     try {
       catalog = TableCatalog.load(connection);
       catalog.requireCurrentFormat();
-      connection.setAutoCommit(false);
     } catch (SQLException | RuntimeException e) {
       connection.close();
       throw e;
@@ -119,19 +102,16 @@ public final class WriteValidator implements AutoCloseable {
             row.getString("name"), new Column(row.isTrue("is_nullable"), row.isTrue("is_json")));
       }
       columnsByPrefix.put(table.keyPrefix(), columns);
-      if (lockedRowCount == 0) {
-        // The next call can come later than idle_in_transaction_session_timeout allows.
-        connection.rollback();
-      }
     }
     return columns;
   }
 
   /**
-   * Returns why a commit of {@code writes} would fail after those of the earlier calls. Returns
-   * null if it would not, or if that depends on writes that have been rolled back.
+   * Adds {@code writes} to the transaction and checks all constraints. If a table refuses one of
+   * them, adds none and returns why.
    */
-  public @Nullable Refusal validateWrites(List<Write> writes) throws SQLException {
+  public @Nullable Refusal addWrites(List<Write> writes) throws SQLException {
+    connection.setAutoCommit(false);
     var addresses = new ArrayList<TableCatalog.RowAddress>();
     for (Write write : writes) {
       TableCatalog.RowAddress address = catalog.resolveKey(write.key());
@@ -139,27 +119,9 @@ public final class WriteValidator implements AutoCloseable {
         return new Refusal(addresses.size(), catalog.describeInvalidKey(write.key()));
       }
       addresses.add(address);
-      writtenTables.add(address.table().table());
     }
-    if (lockedRowCount + writes.size() > LARGE_ROW_COUNT
-        && (lastCallNanos > 2 * firstCallNanos + MAX_SLOWDOWN.toNanos()
-            || isBlockingOtherSession())) {
-      releaseLocks();
-    }
-    long startNanos = System.nanoTime();
     SQLException failure = applyWrites(addresses, writes, /* keepsRows= */ true);
     if (failure == null) {
-      lastCallNanos = System.nanoTime() - startNanos;
-      if (lockedRowCount == 0) {
-        firstCallNanos = lastCallNanos;
-      }
-      lockedRowCount += writes.size();
-      if (queryCatalog(ADVISORY_LOCK_QUERY).getFirst().isTrue("fills_half")) {
-        releaseLocks();
-      }
-      return null;
-    }
-    if (!seesAllEarlierWrites && !isIndependentOfEarlierWrites(failure, addresses)) {
       return null;
     }
     String reason = Sql.describeFailure(failure);
@@ -178,29 +140,39 @@ public final class WriteValidator implements AutoCloseable {
     return new Refusal(validCount, reason);
   }
 
-  /** Rolls back, and returns the check that remains if the writes did not share a transaction. */
-  public @Nullable UniqueIndexCheck endValidation() throws SQLException {
-    boolean isComplete = seesAllEarlierWrites;
-    releaseLocks();
-    return isComplete ? null : new UniqueIndexCheck(this, connection, catalog);
+  /**
+   * Commits the added writes. Any exception but {@link UnknownOutcomeException} means it did not.
+   */
+  public void commit() throws SQLException {
+    connection.setAutoCommit(false);
+    // The writes to a table that has been uninstalled meanwhile were skipped.
+    if (!queryCatalog(PREPARE_COMMIT_SQL, catalog.definitionId())
+        .getFirst()
+        .isTrue("has_same_tables")) {
+      throw new SQLException("the set of cached tables has changed", "55000");
+    }
+    try {
+      Sql.runReplicatedStatements(connection, "COMMIT");
+    } catch (SQLException e) {
+      throw CommitFailure.getKind(e) == CommitFailure.Kind.UNKNOWN_OUTCOME
+          ? new UnknownOutcomeException(e)
+          : e;
+    }
   }
 
-  /** Returns the error of {@code write} after only a valid {@code earlierWrite}, and rolls back. */
-  @Nullable SQLException findFailureAfter(@Nullable Write earlierWrite, Write write)
-      throws SQLException {
-    SQLException failure =
-        earlierWrite == null || applyWrite(earlierWrite) == null ? applyWrite(write) : null;
-    releaseLocks();
-    return failure;
+  public void rollBack() throws SQLException {
+    connection.rollback();
   }
 
-  private @Nullable SQLException applyWrite(Write write) throws SQLException {
-    return applyWrites(
-        List.of(Objects.requireNonNull(catalog.resolveKey(write.key()))),
-        List.of(write),
-        /* keepsRows= */ true);
+  /**
+   * Returns whether {@code failure} is a conflict with another session, so that a retry can
+   * succeed.
+   */
+  public static boolean isConflict(SQLException failure) {
+    return Sql.hasState(failure, "40", CommitFailure.LOCK_TIMEOUT_STATE);
   }
 
+  /** Discards the uncommitted writes. */
   @Override
   public void close() throws SQLException {
     connection.close();
@@ -212,10 +184,6 @@ public final class WriteValidator implements AutoCloseable {
       throws SQLException {
     long startNanos = System.nanoTime();
     while (true) {
-      if (connection.unwrap(BaseConnection.class).getTransactionState() == TransactionState.IDLE) {
-        // At a stricter level, a long transaction would conflict with the application's.
-        Sql.runStatements(connection, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
-      }
       Savepoint savepoint = connection.setSavepoint();
       try {
         CommitFailure.classifyFailures(
@@ -242,13 +210,14 @@ public final class WriteValidator implements AutoCloseable {
           return e;
         }
         if (System.nanoTime() - startNanos > retryTimeout.toNanos()
-            || !Sql.hasState(e, "40", CommitFailure.LOCK_TIMEOUT_STATE)) {
+            || !Sql.hasState(e, CommitFailure.LOCK_TIMEOUT_STATE)) {
           throw e;
         }
         connection.rollback(savepoint);
         connection.releaseSavepoint(savepoint);
-        if (isBlockingOtherSession()) {
-          releaseLocks();
+        // Further waiting could close a deadlock, of which the other session might be the victim.
+        if (!queryCatalog(BLOCKED_SESSION_QUERY).isEmpty()) {
+          throw e;
         }
       }
     }
@@ -262,27 +231,5 @@ public final class WriteValidator implements AutoCloseable {
                 .formatted(query),
             parameters)
         .get(1);
-  }
-
-  private boolean isBlockingOtherSession() throws SQLException {
-    return !queryCatalog(BLOCKED_SESSION_QUERY).isEmpty();
-  }
-
-  private boolean isIndependentOfEarlierWrites(
-      SQLException failure, List<TableCatalog.RowAddress> addresses) throws SQLException {
-    if (Sql.hasState(failure, "23503")) {
-      return writtenTables.size() == 1
-          && queryCatalog(SELF_REFERENCE_QUERY, addresses.getFirst().table().table().toSql())
-              .isEmpty();
-    }
-    // Data exceptions, NOT NULL and CHECK constraints.
-    return Sql.hasState(failure, "22", "23502", "23514");
-  }
-
-  /** Rolls back the writes so far. */
-  private void releaseLocks() throws SQLException {
-    connection.rollback();
-    seesAllEarlierWrites &= lockedRowCount == 0;
-    lockedRowCount = 0;
   }
 }
