@@ -17,6 +17,8 @@ The first design deleted the lock's row at once, so that no `REPEATABLE READ` wr
 
 Views mark an absent key's summary and delete it later. For a table that is not enough: a commit can compute its receipt's version between an uncommitted mark and the deletion. A table's summary is therefore deleted under the key's lock.
 
+At first only the rows that a commit names got its permit's number. A row that its trigger or cascade wrote kept its write number, which is above every permit drawn so far. So in a batch with one draw, the insert of a review superseded the next write, to its product, although that was the later edit. Such rows now get the permit's number too. They are still not compared with it: a counter that a trigger maintains would make concurrent commits of unrelated rows supersede each other.
+
 A draw waits for a round first. Otherwise the round that finds an earlier `TRUNCATE` or `install` would raise the floor above a permit that was drawn after it.
 
 ## Reads of hot keys

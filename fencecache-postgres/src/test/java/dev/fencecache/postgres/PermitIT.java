@@ -141,6 +141,55 @@ class PermitIT extends PostgresFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"NOT DEFERRABLE", "INITIALLY DEFERRED"})
+  void givesPermitNumberToOtherRowThatTriggerWrites(String timing) throws SQLException {
+    runSql(
+        """
+        CREATE FUNCTION count_edit() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN UPDATE product SET stock = stock + 1 WHERE id = 2; RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER count_edit AFTER UPDATE ON product %s
+          FOR EACH ROW WHEN (NEW.id = 1) EXECUTE FUNCTION count_edit()
+        """
+            .formatted(timing));
+    List<Permit> permits = origin.drawPermits(3);
+
+    assertThat(origin.runCommit(permits.get(1), createPriceWrite(1, 11))).isEqualTo("OK");
+
+    assertThat(origin.runCommit(permits.get(0), createPriceWrite(2, 21))).isEqualTo("SUPERSEDED");
+    assertThat(origin.runCommit(permits.get(2), createPriceWrite(2, 22))).isEqualTo("OK");
+  }
+
+  @Test
+  void givesCascadeTheEditNumberOfItsOwnTransactionInGroup() throws SQLException {
+    runSql(
+        """
+        ALTER TABLE product ADD parent_id integer REFERENCES product ON DELETE CASCADE;
+        INSERT INTO product (id, parent_id) VALUES (3, 1), (4, 2)
+        """);
+    List<Permit> permits = origin.drawPermits(3);
+
+    var commits =
+        origin.startCommits(
+            List.of(
+                new TransactionRequest(permits.get(0), List.of(createWrite("product:1", null))),
+                createTransaction(createWrite("product:2", null))));
+
+    assertThat(commits).extracting(TestOrigin::getOutcome).containsExactly("OK", "OK");
+    assertThat(origin.runCommit(permits.get(1), createPriceWrite(3, 30))).isEqualTo("OK");
+    assertThat(origin.runCommit(permits.get(2), createPriceWrite(4, 40))).isEqualTo("SUPERSEDED");
+  }
+
+  @Test
+  void acceptsNewPermitAfterSequenceRestartBelowPermitFloor() throws SQLException {
+    Permit lastPermit = origin.drawPermits(Permit.MAX_DRAW_COUNT).getLast();
+    runSql("UPDATE fencecache.forgotten_request SET permit_floor = " + lastPermit.number());
+
+    runSql("ALTER SEQUENCE fencecache.write_number RESTART");
+
+    assertThat(origin.runCommit(origin.drawPermit(), createPriceWrite(1, 11))).isEqualTo("OK");
+  }
+
   @Test
   void supersedesPermitByCommitWithoutOne() {
     Permit permit = origin.drawPermit();

@@ -118,7 +118,7 @@ BEGIN
   END LOOP;
 END $$;
 
--- Applies the writes and checks all constraints, for a caller that will roll back. Afterwards each
+-- Applies the writes and checks all constraints, for an import, which commits later. Afterwards each
 -- constraint has its initial mode again, so further calls can share the transaction.
 CREATE OR REPLACE FUNCTION fencecache.validate_writes(writes fencecache.api_write[]) RETURNS void
 LANGUAGE plpgsql SET DateStyle = ISO AS $$
@@ -251,6 +251,7 @@ DECLARE
   skipped_indexes integer[] := '{}';
   inexact_indexes integer[];
   applied_writes fencecache.api_write[];
+  stage_start_id bigint;
   stage_ids bigint[];
   applied_ids bigint[];
   applied record;
@@ -282,9 +283,9 @@ BEGIN
   END IF;
   FOR stage_writes IN
     SELECT array_agg(write ORDER BY write_index)
-      FROM (SELECT *, -- If the order matters, each transaction with a condition or a permit starts a stage.
-                   CASE WHEN is_ordered THEN count(*) FILTER (WHERE (write).expected_version >= 0
-                                                                 OR (write).permit_number <> -1)
+      FROM (SELECT *, -- If the order matters, each transaction with a condition starts a stage, and
+                     -- with has_permits every transaction does.
+                   CASE WHEN is_ordered THEN count(*) FILTER (WHERE (write).expected_version >= 0 OR has_permits)
                                                OVER (ORDER BY (write).transaction_index)
                         ELSE (write).stage END AS stage
               FROM (SELECT unnest(writes), generate_subscripts(writes, 1)) w (write, write_index)) w
@@ -343,11 +344,14 @@ BEGIN
                              WHERE transaction_index <> ALL (skipped_indexes || refused_indexes));
     END IF;
     applied_writes := applied_writes || stage_writes;
+    stage_start_id := fencecache.get_next_write_id();
     stage_ids := CASE WHEN is_ordered AND NOT is_shared AND cardinality(stage_writes) >= large_write_count
                       THEN fencecache.apply_large_transaction(stage_writes)
                       ELSE fencecache.apply_writes(stage_writes, is_ordered) END;
     applied_ids := applied_ids || stage_ids;
-    IF has_permits THEN
+    IF is_ordered AND stage_writes[1].permit_number <> -1 THEN
+      PERFORM fencecache.record_permit_since(stage_writes[1].permit_number, stage_start_id);
+    ELSIF has_permits AND NOT is_ordered THEN
       PERFORM fencecache.record_permits(stage_writes, stage_ids);
     END IF;
   END LOOP;
@@ -370,9 +374,9 @@ BEGIN
         'a cascade wrote a row of the group, possibly that of another transaction';
     END IF;
     applied_ids := ARRAY(SELECT fencecache.find_write_id(key_prefix || primary_key, 0) FROM unnest(applied_writes));
-    UPDATE fencecache.outbox SET permit_number = writes[1].permit_number
-     WHERE has_permits AND transaction_id = pg_current_xact_id()
-       AND key IN (SELECT key_prefix || primary_key FROM unnest(applied_writes));
+  END IF;
+  IF has_deferred_triggers AND has_permits THEN
+    PERFORM fencecache.record_permit_since(writes[1].permit_number, stage_start_id);
   END IF;
   IF current_setting('transaction_isolation') <> 'read committed' THEN
     PERFORM fencecache.lock_key(key_prefix || primary_key) FROM unnest(applied_writes);

@@ -14,7 +14,7 @@ DROP INDEX fencecache.outbox_order;
 ALTER TABLE fencecache.outbox
   DROP exceeds_sequence,
   ADD write_id bigint,
-  ADD permit_number bigint;  -- That of the commit that named this key.
+  ADD permit_number bigint;  -- That of the commit that wrote this table key.
 -- The existing rows keep their order, from which origins number the writes.
 UPDATE fencecache.outbox o SET write_id = ordered.write_id
   FROM (SELECT ctid, row_number() OVER (ORDER BY transaction_id, write_number, key) FROM fencecache.outbox)

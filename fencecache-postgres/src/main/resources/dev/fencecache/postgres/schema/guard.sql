@@ -101,7 +101,10 @@ BEGIN
     PERFORM pg_advisory_xact_lock('fencecache.cached_table'::regclass::integer, 0);
     PERFORM setval('fencecache.write_number', (highest + 1) & ~1)
        FROM greatest(head.next_write_number, last_number,
-                     (SELECT max(write_number) FROM fencecache.outbox)) highest
+                     (SELECT max(write_number) FROM fencecache.outbox),
+                     -- A draw appends no batch, and a new permit must exceed every present or future floor.
+                     (SELECT greatest(permit_floor, next_permit_floor) FROM fencecache.forgotten_request),
+                     (SELECT max(permit_number) FROM fencecache.request)) highest
       WHERE highest + 1 >= fencecache.get_next_write_number();
     UPDATE fencecache.history SET database_identity = NULL
      WHERE database_identity = fencecache.get_database_identity();

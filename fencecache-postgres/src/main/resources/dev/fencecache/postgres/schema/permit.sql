@@ -46,6 +46,15 @@ BEGIN
    WHERE o.ctid = own.row_id;
 END $$;
 
+-- Gives a permit's number to this transaction's writes from start_id on, including those of triggers
+-- and cascades. With their write numbers, those would supersede the later permits of the same draw.
+CREATE OR REPLACE FUNCTION fencecache.record_permit_since(edit_number bigint, start_id bigint)
+RETURNS void LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+  UPDATE fencecache.outbox SET permit_number = edit_number
+   WHERE transaction_id = pg_current_xact_id() AND write_id >= start_id AND NOT is_view AND permit_number IS NULL;
+END $$;
+
 -- Expires the permits that are older than retention, or at most twice that. The summaries of absent
 -- rows can then be collected. Only how long permits last depends on the clock.
 CREATE OR REPLACE FUNCTION fencecache.raise_permit_floor(retention interval) RETURNS void LANGUAGE sql AS $$

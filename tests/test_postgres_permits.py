@@ -1,0 +1,23 @@
+"""Permits on PostgreSQL tables whose writes have effects on other rows."""
+
+import contextlib
+
+import redis
+from harness import Cluster, Database, expect_failure
+from harness.gateway import delete_row, draw_permit, put_value
+
+
+@expect_failure("a permit is compared only with the edits of the rows that its write names")
+def test_cascade_of_delayed_delete_keeps_later_edit(database: Database, cluster: Cluster) -> None:
+    database.run_sql("""
+        CREATE TABLE category (id int PRIMARY KEY, parent_id int REFERENCES category ON DELETE CASCADE);
+        INSERT INTO category VALUES (1, NULL)""")
+    database.serve_table("category", cluster)
+    connection = cluster.connect_gateway()
+    delayed_permit = draw_permit(connection)
+    put_value(connection, "category:2", '{"parent_id": 1}')
+
+    with contextlib.suppress(redis.ResponseError):
+        delete_row(connection, "category:1", delayed_permit)
+
+    assert database.run_sql("SELECT id FROM category WHERE id = 2") == [(2,)]
