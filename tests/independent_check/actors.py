@@ -118,15 +118,19 @@ class ClientActor(Actor):
                 first_index = self.random.choice([-8, -8, -8, 0])
                 first = self.random.choice(self.resendable_commits[first_index:])
                 is_recent = time.monotonic() - first.start < self.cluster.max_resend_age_s
-                if is_recent and (len(first.writes) == 1 or connection.interface != "http"):
-                    return Call(writes=first.writes, transaction_id=first.transaction_id, permit=first.permit)
+                is_supported = bool(first.permit) == connection.has_permits
+                if is_recent and is_supported and (len(first.writes) == 1 or connection.interface != "http"):
+                    return first.create_resend()
             call = self.create_commit(max_write_count, self.versions)
             is_conditional = len(call.writes) == 1 and call.writes[0].expected_version
             if (is_conditional or connection.interface == "java") and self.random.random() < 0.3:
                 return call
-            with suppress(OSError):
-                call.permit = connection.draw_permit()
-            if call.permit:
+            if connection.has_permits:
+                with suppress(OSError):
+                    call.permit = connection.draw_permit()
+            else:
+                call.request_id = call.transaction_id
+            if call.permit or call.request_id:
                 self.resendable_commits.append(call)
                 return call
         # MGET takes neither options nor a token.

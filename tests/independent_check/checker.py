@@ -358,7 +358,7 @@ class Checker:
     def find_conflict_attempts(self, call: Call) -> Iterator[Call]:
         """Yields `call`, and each attempt whose recorded conflict it can have repeated."""
         yield call
-        if call.permit:
+        if call.permit or call.request_id:
             for attempt in self.record.calls:
                 if (
                     attempt.transaction_id == call.transaction_id

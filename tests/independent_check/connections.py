@@ -7,9 +7,10 @@ import socket
 import ssl
 import time
 from abc import ABC, abstractmethod
+from itertools import chain
 from typing import Any
 
-from .record import Call
+from .record import Call, Write
 from .values import decode_answers, encode_value
 
 HOST = "127.0.0.1"
@@ -38,6 +39,7 @@ class Connection(ABC):
         self.opened_at: float | None = time.monotonic()
         self.name = f"{process}/{self.interface}/{self.opened_at}"
         self.token: str | None = None
+        self.has_permits = True
         self.synced_at: float | None = None
         self.socket = socket.create_connection((HOST, port), SOCKET_TIMEOUT_S)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -141,7 +143,7 @@ class JavaConnection(Connection):
         elif call.keys:
             words = ["READ", "PRIMARY" if call.primary else call.max_staleness_ms, *call.keys]
         else:
-            words = ["COMMIT", call.permit]
+            words = ["COMMIT", call.permit or call.request_id]
             for write in call.writes:
                 value = write.body and encode_value(write.key, write.body)
                 words += [write.key, value, write.expected_version]
@@ -190,12 +192,15 @@ class RespConnection(Connection):
 
     def encode_call(self, call: Call) -> str:
         if call.is_sync:
-            command = ["DB.SYNC"]
+            commands = [["DB.SYNC"]]
         elif call.keys:
-            command = self.create_read_command(call)
+            commands = [self.create_read_command(call)]
         else:
-            command = self.create_commit_command(call) + (["TOKEN", self.token] if self.token else [])
-        return f"*{len(command)}\r\n" + "".join(f"${len(word)}\r\n{word}\r\n" for word in command)
+            commands = self.create_commit_commands(call)
+        return "".join(
+            f"*{len(command)}\r\n" + "".join(f"${len(word)}\r\n{word}\r\n" for word in command)
+            for command in commands
+        )
 
     def create_read_command(self, call: Call) -> list[str]:
         if len(call.keys) > 1:
@@ -207,17 +212,25 @@ class RespConnection(Connection):
             options += ["TOKEN", self.token]
         return ["DB.GET" if options or call.index % 2 else "GET", call.keys[0], *options]
 
+    def create_commit_commands(self, call: Call) -> list[list[str]]:
+        writes = [self.format_write(write) for write in call.writes]
+        options = ["TOKEN", self.token] if self.token else []
+        if call.permit and len(writes) > 1:
+            return [["DB.COMMIT", call.permit, *chain(*writes), *options]]
+        commands = [[f"DB.{verb}", *arguments] for verb, *arguments in writes]
+        if call.permit:
+            commands[0] += ["PERMIT", call.permit]
+        if call.request_id:
+            commands[0] += ["ID", call.request_id]
+        commands[0] += options
+        return [["MULTI"], *commands, ["EXEC"]] if len(commands) > 1 else commands
+
     @staticmethod
-    def create_commit_command(call: Call) -> list[str]:
-        words = []
-        for write in call.writes:
-            value = write.body and encode_value(write.key, write.body)
-            words += ["PUT", write.key, value] if value else ["DELETE", write.key]
-            if write.expected_version is not None:
-                words += ["IFVERSION", str(write.expected_version)]
-        if call.permit and len(call.writes) > 1:
-            return ["DB.COMMIT", call.permit, *words]
-        return [f"DB.{words[0]}", *words[1:], *(["PERMIT", call.permit] if call.permit else [])]
+    def format_write(write: Write) -> list[str]:
+        condition = [] if write.expected_version is None else ["IFVERSION", str(write.expected_version)]
+        if write.body is None:
+            return ["DELETE", write.key, *condition]
+        return ["PUT", write.key, encode_value(write.key, write.body), *condition]
 
     def read_reply(self) -> Any:
         line = self.read_line()
@@ -233,7 +246,8 @@ class RespConnection(Connection):
         return line
 
     def receive_reply(self, call: Call) -> None:
-        reply = self.read_reply()
+        reply_count = len(self.create_commit_commands(call)) if call.writes else 1
+        reply = [self.read_reply() for _ in range(reply_count)][-1]
         elements = reply if isinstance(reply, list) else [reply]
         if isinstance(reply, RespError):
             call.error, _, call.message = reply.partition(" ")
@@ -273,6 +287,8 @@ class HttpConnection(Connection):
                 body = encode_value(write.key, write.body)
             if call.permit:
                 headers["Fencecache-Permit"] = call.permit
+            if call.request_id:
+                headers["Idempotency-Key"] = call.request_id
             if write.expected_version == 0:
                 headers["If-None-Match"] = "*"
             elif write.expected_version:

@@ -39,6 +39,8 @@ class Call:
     writes: list[Write] = field(default_factory=list)
     transaction_id: str = ""
     permit: str | None = None
+    # A release without permits recognizes a resend by an id that the caller chooses.
+    request_id: str | None = None
     is_sync: bool = False
 
     interface: str = ""
@@ -62,6 +64,11 @@ class Call:
     versions: list[int] = field(default_factory=list)
     error: str | None = None
     message: str = ""
+
+    def create_resend(self) -> "Call":
+        return Call(
+            writes=self.writes, transaction_id=self.transaction_id, permit=self.permit, request_id=self.request_id
+        )
 
     def is_acknowledged(self) -> bool:
         return bool(self.writes) and self.error is None

@@ -9,12 +9,14 @@ import tempfile
 import time
 from pathlib import Path
 
-from .cluster import DRIVERS, PROJECT_DIRECTORY, Cluster
+from .cluster import DRIVER_SOURCE, DRIVERS, GATEWAYS, PROJECT_DIRECTORY, Cluster
+from .connections import Connection
 from .faults import FAULT_DURATION_S, Phases
 from .postgres import VIEW_OPTIONS, Postgres
 from .record import Record
 from .recorder import record_run
 from .report import report_record
+from .stored_state import check_state, store_state
 
 PRINT_BUILD_DIRECTORY = """set -euo pipefail
 project_directory=$PWD
@@ -37,6 +39,16 @@ def read_schema_format(postgres: Postgres) -> str:
 class UpgradedCluster(Cluster):
     """A cluster whose processes start from the checkout that was selected last."""
 
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory, {})
+        self.processes_without_permits: set[str] = set()
+
+    def open_connection(self, interface: str, process: str) -> Connection:
+        connection = super().open_connection(interface, process)
+        # The set changes only while `process` is stopped, so it is right for every open connection.
+        connection.has_permits = process not in self.processes_without_permits
+        return connection
+
     def select_checkout(self, checkout: Path) -> None:
         command = ["bash", "-c", PRINT_BUILD_DIRECTORY]
         build_directory = subprocess.check_output(command, cwd=checkout, text=True).split("\n")[-2]
@@ -46,6 +58,8 @@ class UpgradedCluster(Cluster):
     def detect_features(self) -> None:
         usage = subprocess.check_output([self.get_program(), "postgres", "install", "--help"])
         self.is_early_release = b"--views" not in usage
+        if '"PERMIT"' not in (self.checkout / DRIVER_SOURCE).read_text():
+            self.processes_without_permits = {*DRIVERS, *GATEWAYS}
 
     def install_release(self, postgres: Postgres | None) -> None:
         self.select_checkout(PROJECT_DIRECTORY)
@@ -58,7 +72,9 @@ class UpgradedCluster(Cluster):
 
     def upgrade_all_at_once(self, record: Record, postgres: Postgres | None) -> None:
         """Writers in plain SQL keep running. The new nodes can refuse the earlier clients."""
+        state = store_state(self)
         self.run_command("down")
+        self.processes_without_permits -= set(GATEWAYS)
         install_start = time.monotonic()
         earlier_format = postgres and read_schema_format(postgres)
         self.install_release(postgres)
@@ -71,11 +87,13 @@ class UpgradedCluster(Cluster):
         time.sleep(FAULT_DURATION_S)
         record.versions_raised_until = time.monotonic()
         self.upgrade_clients(record)
+        check_state(self, state)
 
     def upgrade_clients(self, record: Record) -> None:
         for name in DRIVERS:
             self.drivers[name].kill()
             self.drivers[name].wait()
+            self.processes_without_permits.discard(name)
             self.start_driver(name)
         record.upgraded_at = time.monotonic()
         self.detect_features()
@@ -93,7 +111,7 @@ class UpgradedCluster(Cluster):
 def check_upgrade(directory: Path, database: str, earlier_checkout: Path, steps: list[str]) -> bool:
     print(f"database={database}", flush=True)
     directory.mkdir()
-    cluster = UpgradedCluster(directory, {})
+    cluster = UpgradedCluster(directory)
     # Early releases keep a request id for 75 s.
     cluster.max_resend_age_s = 60
     # Both builds are complete before the load starts.
