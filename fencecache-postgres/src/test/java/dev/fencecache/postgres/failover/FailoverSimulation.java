@@ -270,7 +270,8 @@ final class FailoverSimulation {
       }
       server.isStandby = false;
       server.needsConfirmation = mode == FailoverMode.MANUAL;
-      server.timeline = ++lastTimeline;
+      // A server that has not seen the latest promotion chooses the same timeline.
+      server.timeline = keepsAssumption || random.nextBoolean() ? ++lastTimeline : lastTimeline;
       primary = server;
       markChange(Duration.ZERO);
     }
