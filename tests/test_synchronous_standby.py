@@ -1,0 +1,179 @@
+"""Commits, reads and administration while no promotable standby confirms commits."""
+
+import os
+import signal
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+import redis
+from harness import Cluster, Database, expect_failure, wait_until
+from harness.gateway import put_value
+from test_promotion import install_table, retry_command, retry_put, start_copy, wait_for_warning
+
+BRAND_SQL = "CREATE TABLE brand (id int PRIMARY KEY, name text)"
+
+StandbyStarter = Callable[[Database], Database]
+
+
+@pytest.fixture(name="start_standby")
+def create_standby_starter(directory: Path) -> Iterator[StandbyStarter]:
+    standbys: list[Database] = []
+
+    def start_standby(upstream: Database) -> Database:
+        standby = Database(directory / f"standby-{len(standbys)}")
+        standbys.append(standby)
+        start_copy(upstream, standby, "--write-recovery-conf")
+        wait_until(
+            lambda: standby.run_sql("SELECT 1 FROM pg_stat_wal_receiver WHERE status = 'streaming'"), "streaming")
+        return standby
+
+    yield start_standby
+    for standby in standbys:
+        standby.run_program("pg_ctl", "stop", "--mode=immediate", check=False)
+
+
+@expect_failure("the listed standby is counted as the primary's only receiver")
+def test_commit_is_refused_while_unpromotable_standby_streams_from_unlisted_one(
+        database: Database, cluster: Cluster, start_standby: StandbyStarter) -> None:
+    install_table(database, cluster)
+    reader = start_standby(start_standby(database))
+    cluster.start_nodes("--postgres-url", database.url, "--unpromotable-replica-url", reader.url)
+    retry_command(cluster, "GET", "product:1")
+
+    assert not is_acknowledged(cluster)
+
+
+@expect_failure("the silent standby is still counted as one of the primary's receivers")
+def test_commit_is_refused_while_unlisted_standby_replaces_silent_unpromotable_one(
+        database: Database, cluster: Cluster, start_standby: StandbyStarter) -> None:
+    install_table(database, cluster)
+    reader = start_standby(database)
+    cluster.start_nodes("--postgres-url", database.url, "--unpromotable-replica-url", reader.url)
+    retry_put(cluster, "product:2", "{}")
+    process_ids = [int((reader.directory / "postmaster.pid").read_text().split()[0])]
+    process_ids += [pid for pid, in reader.run_sql("SELECT pid FROM pg_stat_activity WHERE pid <> pg_backend_pid()")]
+    try:
+        send_signal(process_ids, signal.SIGSTOP)
+        database.run_sql("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_replication")
+        start_standby(database)
+        wait_for_warning(cluster, "the PostgreSQL server is down")
+
+        assert not is_acknowledged(cluster)
+    finally:
+        send_signal(process_ids, signal.SIGCONT)
+
+
+@expect_failure("synchronous_standby_names = '*' matches a logical subscriber")
+def test_logical_subscriber_confirms_no_commit(
+        database: Database, cluster: Cluster, start_standby: StandbyStarter) -> None:
+    database.run_sql("ALTER SYSTEM SET wal_level = logical")
+    database.run_program("pg_ctl", "restart", "--log=server.log")
+    install_table(database, cluster)
+    standby = start_standby(database)
+    database.run_sql("CREATE DATABASE search")
+    database.run_sql("CREATE PUBLICATION search")
+    database.run_sql("SELECT pg_create_logical_replication_slot('search', 'pgoutput')")
+    database.run_program(
+        "psql", "--dbname=search", "--command",
+        f"CREATE SUBSCRIPTION search CONNECTION 'host=127.0.0.1 port={database.port} dbname=postgres'"
+        " PUBLICATION search WITH (create_slot = false)")
+    require_synchronous_standby(database)
+    cluster.start_nodes("--postgres-url", database.url, "--postgres-replica-url", standby.url)
+    retry_put(cluster, "product:2", "{}")
+    standby.stop_server()
+
+    assert not is_acknowledged(cluster)
+
+
+def test_installation_without_synchronous_standby_stops_no_read(
+        database: Database, cluster: Cluster, start_standby: StandbyStarter) -> None:
+    standby = start_with_synchronous_standby(database, cluster, start_standby)
+    database.run_sql(BRAND_SQL + "; INSERT INTO brand VALUES (1, 'Acme')")
+    standby.stop_server()
+
+    with ThreadPoolExecutor() as executor:
+        installation = executor.submit(
+            cluster.run_command, "postgres", "install", "--url", database.url, "--table", "brand")
+        try:
+            wait_until(lambda: database.run_sql("SELECT 1 FROM pg_trigger WHERE tgrelid = 'brand'::regclass"),
+                       "the installation's commit")
+
+            assert b"Acme" in retry_command(cluster, "GET", "brand:1")
+            assert not installation.done()
+        finally:
+            set_standby_names(database, "")
+        installation.result()
+
+
+@expect_failure("the round that raises a table's versions needs a lock that the waiting commit holds")
+def test_truncation_beside_waiting_commit_stops_no_read(
+        database: Database, cluster: Cluster, start_standby: StandbyStarter) -> None:
+    database.run_sql(BRAND_SQL)
+    cluster.run_command("postgres", "install", "--url", database.url, "--table", "brand")
+    start_with_synchronous_standby(database, cluster, start_standby)
+    # The commit itself disconnects the standby, because the origin refuses new ones once replication stalls.
+    (database.directory / "pg_hba.conf").write_text("host all all 127.0.0.1/32 trust\n")
+    database.run_sql("SELECT pg_reload_conf()")
+    database.run_sql("""
+        CREATE FUNCTION disconnect_standby() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN PERFORM pg_terminate_backend(pid, 60000) FROM pg_stat_replication; RETURN NULL; END';
+        CREATE TRIGGER disconnect_standby AFTER UPDATE ON product EXECUTE FUNCTION disconnect_standby()""")
+
+    with ThreadPoolExecutor() as executor:
+        executor.submit(retry_put, cluster, "product:1", '{"title": "Desk"}')
+        try:
+            wait_until(lambda: database.run_sql(
+                "SELECT 1 FROM pg_stat_activity JOIN pg_locks USING (pid)"
+                " WHERE wait_event = 'SyncRep' AND relation = 'product'::regclass"), "the commit's wait")
+            database.run_sql("SET synchronous_commit = local; TRUNCATE brand")
+
+            assert can_probe(cluster)
+        finally:
+            set_standby_names(database, "")
+
+
+def start_with_synchronous_standby(database: Database, cluster: Cluster, start_standby: StandbyStarter) -> Database:
+    install_table(database, cluster)
+    standby = start_standby(database)
+    require_synchronous_standby(database)
+    cluster.start_nodes("--postgres-url", database.url)
+    retry_put(cluster, "product:2", "{}")
+    return standby
+
+
+def require_synchronous_standby(database: Database) -> None:
+    set_standby_names(database, "*")
+    wait_until(lambda: database.run_sql("SELECT 1 FROM pg_stat_replication WHERE sync_state = 'sync'"), "a standby")
+
+
+def set_standby_names(database: Database, names: str) -> None:
+    database.run_sql(f"ALTER SYSTEM SET synchronous_standby_names = '{names}'")
+    database.run_sql("SELECT pg_reload_conf()")
+
+
+def send_signal(process_ids: list[int], signal_number: int) -> None:
+    for process_id in process_ids:
+        with suppress(ProcessLookupError):
+            os.kill(process_id, signal_number)
+
+
+def can_probe(cluster: Cluster) -> bool:
+    with suppress(redis.ResponseError):
+        cluster.connect_gateway().execute_command("DB.SYNC")
+        return True
+    return False
+
+
+def is_acknowledged(cluster: Cluster, timeout_s: float = 60) -> bool:
+    """Repeats a write for timeout_s, so that a single timeout does not count as a refusal."""
+    deadline = time.monotonic() + timeout_s
+    while time.monotonic() < deadline:
+        with suppress(redis.ResponseError):
+            put_value(cluster.connect_gateway(), "product:1", '{"title": "Desk"}')
+            return True
+        time.sleep(0.2)
+    return False
