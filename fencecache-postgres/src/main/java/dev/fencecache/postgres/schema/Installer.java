@@ -29,6 +29,10 @@ public final class Installer {
          AND dependent.identity !~ '^(fencecache_(record_write|check_truncate[_0-9]*) on |fencecache_check_(ddl|detach)$|guard[a-z_]* on fencecache[.])'
       """;
 
+  /** Waits for the synchronous standbys after a script's local commit has released its locks. */
+  private static final String BARRIER_SQL =
+      "SELECT pg_catalog.setval(pg_catalog.to_regclass('fencecache.replication_barrier'), 1);\n";
+
   private final Connection connection;
   private final List<String> allowedPublications;
 
@@ -172,7 +176,7 @@ public final class Installer {
     if (catalog.isOutdated() && !definitions.isEmpty()) {
       PublicationCheck.requireAllowed(connection, allowedPublications);
     }
-    return new ScriptPlanner(connection, catalog, definitions).planScript(requested);
+    return new ScriptPlanner(connection, catalog, definitions).planScript(requested) + BARRIER_SQL;
   }
 
   private void checkNoDependents() throws SQLException {

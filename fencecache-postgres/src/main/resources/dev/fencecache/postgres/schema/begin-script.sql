@@ -1,5 +1,7 @@
 BEGIN ISOLATION LEVEL READ COMMITTED;
 SET LOCAL lock_timeout = '2s';
+-- A commit keeps its locks while it waits for the synchronous standbys, and rounds need them.
+SET LOCAL synchronous_commit = local;
 SET LOCAL fencecache.is_own_write = 'on';
 SET LOCAL quote_all_identifiers = off;
 SET LOCAL plpgsql.extra_errors = 'none';
