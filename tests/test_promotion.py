@@ -109,7 +109,9 @@ def test_endpoint_that_moves_for_one_origin_gives_no_stale_read(
     copy.run_program("pg_ctl", "promote")
     copy.run_sql(CONFIRM_SQL)
     endpoint.target = copy
-    retry_put(cluster, "product:1", '{"title": "Desk"}')
+    # A commit through the cluster could still reach the old primary, on a connection from before the move.
+    copy.run_sql("UPDATE product SET title = 'Desk'")
+    wait_until(lambda: b"Desk" in retry_command(cluster, "GET", "product:1"), "the successor to be served")
     cluster.run_command("stop", "primary-2")
 
     endpoint.target = database

@@ -16,7 +16,8 @@ class PoolerIT extends PostgresFixture {
   void namesStatementsBehindPoolerOnlyOnRequest(
       boolean expectsNames, boolean usesPooler, String parameters)
       throws IOException, SQLException {
-    String url = usesPooler ? registerResource(new TestPooler(server, 1)).getUrl() : server.getUrl();
+    String url =
+        usesPooler ? registerResource(new TestPooler(server, 1)).getUrl() : server.getUrl();
     var defaultUrl = url.replace("&prepareThreshold=0", "");
     TestOrigin.waitUntil(() -> canConnect(defaultUrl));
 
