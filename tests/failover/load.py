@@ -2,6 +2,7 @@
 
 import json
 import multiprocessing
+import os
 import queue
 import random
 import time
@@ -95,6 +96,8 @@ class Load:
 
     def run_caller(self, caller: Caller) -> None:
         """Records a call as failed at once if all threads are waiting, as a full connection pool would."""
+        # redis-py would load the system's authorities for each new connection, which stalls the caller for seconds.
+        os.environ["SSL_CERT_FILE"] = os.devnull
         rate_hz = CALLS_PER_S[caller.operation]
         free_threads = CONTEXT.Semaphore(THREAD_COUNT)
         first_start_s = time.monotonic()

@@ -1,5 +1,6 @@
 """The fault phases. Each injects its faults, holds them, and repairs the cluster."""
 
+import dataclasses
 import random
 import shutil
 import signal
@@ -198,6 +199,8 @@ class FaultInjector:
                 lambda: not any(self.cluster.read_metric(node_id, "is_primary") for node_id in self.members),
                 "the origins to see the promotion",
             )
+            # The old primary may answer until now, since its successor accepts no write before the confirmation.
+            change = dataclasses.replace(change, end=time.monotonic())
             postgres.confirm_standby()
             return change
 
