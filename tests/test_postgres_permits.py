@@ -1,10 +1,9 @@
 """Permits on PostgreSQL tables whose writes have effects on other rows."""
 
-import contextlib
-
 import redis
 from harness import Cluster, Database, expect_failure
 from harness.gateway import delete_row, draw_permit, put_value
+from test_promotion import retry_call
 
 
 @expect_failure("a permit is compared only with the edits of the rows that its write names")
@@ -17,7 +16,13 @@ def test_cascade_of_delayed_delete_keeps_later_edit(database: Database, cluster:
     delayed_permit = draw_permit(connection)
     put_value(connection, "category:2", '{"parent_id": 1}')
 
-    with contextlib.suppress(redis.ResponseError):
-        delete_row(connection, "category:1", delayed_permit)
+    def delete_category(gateway: redis.Redis) -> None:
+        try:
+            delete_row(gateway, "category:1", delayed_permit)
+        except redis.ResponseError as error:
+            if not str(error).startswith("SUPERSEDED"):
+                raise
+
+    retry_call(cluster, delete_category)
 
     assert database.run_sql("SELECT id FROM category WHERE id = 2") == [(2,)]

@@ -183,11 +183,14 @@ def test_token_survives_failover_that_loses_only_round(database: Database, copy:
         copy.run_sql(CONFIRM_SQL)
         retry_put(cluster, "product:2", "{}")
 
-        try:
-            cluster.connect_gateway().execute_command("DB.GET", "product:1", "TOKEN", token)
-        except redis.ResponseError as error:
-            assert not str(error).startswith("HISTORYCHANGED")
-            raise
+        def read_with_token(connection: redis.Redis) -> None:
+            try:
+                connection.execute_command("DB.GET", "product:1", "TOKEN", token)
+            except redis.ResponseError as error:
+                assert not str(error).startswith("HISTORYCHANGED")
+                raise
+
+        retry_call(cluster, read_with_token)
     finally:
         database.start_server()
 

@@ -109,7 +109,7 @@ def test_installation_without_synchronous_standby_stops_no_read(
         installation.result()
 
 
-@expect_failure("the round that raises a table's versions needs a lock that the waiting commit holds")
+@expect_failure("the round that raises a table's versions needs a lock that the waiting commit holds", is_race=True)
 def test_truncation_beside_waiting_commit_stops_no_read(
         database: Database, cluster: Cluster, start_standby: StandbyStarter) -> None:
     database.run_sql(BRAND_SQL)
