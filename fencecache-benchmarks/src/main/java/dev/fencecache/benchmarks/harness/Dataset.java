@@ -57,7 +57,7 @@ public final class Dataset {
 
   /** Returns a value for the row that differs for each {@code tag}. */
   public byte[] createValue(int id, long tag) {
-    return Values.createValue(id, Values.createFingerprint(tag, valueBytesOfId.applyAsInt(id)));
+    return Values.createValue(id, Values.createValueHash(tag, valueBytesOfId.applyAsInt(id)));
   }
 
   /**
@@ -65,8 +65,8 @@ public final class Dataset {
    * row.
    */
   public void checkValue(int id, @Nullable ByteBuffer value) {
-    long fingerprint = Values.computeFingerprint(id, value);
-    if (fingerprint < 0 || Values.getLength(fingerprint) != valueBytesOfId.applyAsInt(id)) {
+    long valueHash = Values.computeValueHash(id, value);
+    if (valueHash < 0 || Values.getLength(valueHash) != valueBytesOfId.applyAsInt(id)) {
       throw new IllegalStateException(
           "key=" + formatKey(id) + (value == null ? " has no value" : " has a wrong value"));
     }

@@ -75,14 +75,14 @@ public final class Checker {
     RowHistory row = Objects.requireNonNull(history.findRow(answer.id()));
     CommitSequence commits = row.getCommits();
     int historyIndex = history.findHistoryIndex(answer.historyId());
-    boolean absent = answer.fingerprint() == Values.ABSENT;
+    boolean absent = answer.valueHash() == Values.ABSENT;
     if (absent && commits.hasUnorderedDelete(read.endMicros())) {
       return;
     }
     WriteRecord state =
         absent
             ? commits.findNewestAbsence(read.endMicros())
-            : row.findCommitOfValue(answer.fingerprint(), historyIndex, answer.version());
+            : row.findCommitOfValue(answer.valueHash(), historyIndex, answer.version());
     if (state == null) {
       findings.addViolation(
           Promise.P1, () -> "the database ends with a state that no write produced: " + answer);

@@ -34,7 +34,7 @@ final class CommitSequence {
     }
     absentIndexes =
         IntStream.range(0, writes.length)
-            .filter(index -> writes[index].fingerprint == Values.ABSENT)
+            .filter(index -> writes[index].valueHash == Values.ABSENT)
             .toArray();
     absentScheduledMicros = new long[absentIndexes.length];
     long scheduledMicros = WriteRecord.NEVER;

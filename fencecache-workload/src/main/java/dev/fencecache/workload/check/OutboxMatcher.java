@@ -92,7 +92,7 @@ final class OutboxMatcher {
       }
       if (write.hasVersion() && matchRecord(write, groupRecords, matched)) {
         commits.add(write);
-      } else if (write.fingerprint == Values.ABSENT) {
+      } else if (write.valueHash == Values.ABSENT) {
         firstDeleteMicros = Math.min(firstDeleteMicros, write.scheduledMicros);
       }
     }

@@ -52,14 +52,14 @@ final class ReadChecker {
   ReadCheckResult checkAnswer(Operation read, Row answer) {
     RowHistory row = history.findRow(answer.id());
     if (row == null) {
-      return answer.fingerprint() == history.getTable().computeInitialFingerprint(answer.id())
+      return answer.valueHash() == history.getTable().computeInitialValueHash(answer.id())
           ? ReadCheckResult.CURRENT
           : reportUncommitted(read, answer);
     }
     int historyIndex = history.findHistoryIndex(answer.historyId());
     long latestScheduledMicros = read.endMicros() + clockErrorMicros;
     CommitSequence commits = row.getCommits();
-    if (answer.fingerprint() == Values.ABSENT) {
+    if (answer.valueHash() == Values.ABSENT) {
       // "Not found" does not name its delete, so it is judged as the newest one possible.
       WriteRecord absence = commits.findNewestAbsence(latestScheduledMicros);
       if (commits.hasUnorderedDelete(latestScheduledMicros)) {
@@ -71,7 +71,7 @@ final class ReadChecker {
           : checkCommit(read, answer, historyIndex, commits, absence);
     }
     WriteRecord commit =
-        row.findCommitOfValue(answer.fingerprint(), historyIndex, answer.version());
+        row.findCommitOfValue(answer.valueHash(), historyIndex, answer.version());
     if (commit == null || commit.scheduledMicros > latestScheduledMicros) {
       return reportUncommitted(read, answer);
     }
@@ -120,7 +120,7 @@ final class ReadChecker {
     sessions.addObservation(
         read,
         answer.id(),
-        answer.fingerprint() == Values.ABSENT
+        answer.valueHash() == Values.ABSENT
             ? findOldestValidAbsence(read, answer, commits, commit)
             : commit);
     return new ReadCheckResult(false, stalenessMicros);
@@ -139,7 +139,7 @@ final class ReadChecker {
 
   private ReadCheckResult reportUncommitted(Operation read, Row answer) {
     String reason =
-        answer.fingerprint() == Values.CORRUPT
+        answer.valueHash() == Values.CORRUPT
             ? "its bytes are corrupt or another row's"
             : "no such write had committed";
     return reportViolation(Promise.P1, read, answer, 0, () -> reason);
@@ -157,7 +157,7 @@ final class ReadChecker {
                     answer.id(),
                     formatTime(read.startMicros()),
                     formatTime(read.endMicros()),
-                    answer.fingerprint() == Values.ABSENT
+                    answer.valueHash() == Values.ABSENT
                         ? "not found"
                         : "version " + answer.version(),
                     history.findHistoryIndex(answer.historyId()),

@@ -19,14 +19,14 @@ import org.jspecify.annotations.Nullable;
  * observations, {@link #orderCommits}, and then readChecker reads.
  */
 final class RowHistory {
-  private static final Comparator<WriteRecord> FINGERPRINT_ORDER =
-      Comparator.<WriteRecord>comparingLong(write -> write.fingerprint)
+  private static final Comparator<WriteRecord> VALUE_HASH_ORDER =
+      Comparator.<WriteRecord>comparingLong(write -> write.valueHash)
           .thenComparingLong(write -> write.scheduledMicros);
 
   private static final int MIN_HASHED_ATTEMPT_COUNT = 8;
 
   /** An answer whose bytes fit several writes, as happens with very short values. */
-  private record AmbiguousAnswer(long fingerprint, int historyIndex, long version) {}
+  private record AmbiguousAnswer(long valueHash, int historyIndex, long version) {}
 
   private final WriteRecord initialState;
   private final List<WriteRecord> attempts = new ArrayList<>(1);
@@ -37,13 +37,13 @@ final class RowHistory {
   private @Nullable LongObjectHashMap<WriteRecord> uniqueAttempts;
   private CommitSequence commits = CommitSequence.EMPTY;
 
-  RowHistory(long initialFingerprint) {
-    initialState = new WriteRecord(initialFingerprint, WriteRecord.BEFORE_RUN);
+  RowHistory(long initialValueHash) {
+    initialState = new WriteRecord(initialValueHash, WriteRecord.BEFORE_RUN);
     initialState.commitMicros = WriteRecord.BEFORE_RUN;
   }
 
-  synchronized void addAttempt(long fingerprint, long scheduledMicros, boolean plainSql) {
-    var write = new WriteRecord(fingerprint, scheduledMicros);
+  synchronized void addAttempt(long valueHash, long scheduledMicros, boolean plainSql) {
+    var write = new WriteRecord(valueHash, scheduledMicros);
     write.plainSql = plainSql;
     attempts.add(write);
   }
@@ -53,27 +53,27 @@ final class RowHistory {
   }
 
   void indexAttempts() {
-    attempts.sort(FINGERPRINT_ORDER);
+    attempts.sort(VALUE_HASH_ORDER);
     if (attempts.size() < MIN_HASHED_ATTEMPT_COUNT) {
       return;
     }
     uniqueAttempts = new LongObjectHashMap<>(2 * attempts.size());
-    long previousFingerprint = Values.CORRUPT;
+    long previousValueHash = Values.CORRUPT;
     for (WriteRecord write : attempts) {
-      if (write.fingerprint == previousFingerprint
-          || write.fingerprint == initialState.fingerprint) {
-        uniqueAttempts.remove(write.fingerprint);
+      if (write.valueHash == previousValueHash
+          || write.valueHash == initialState.valueHash) {
+        uniqueAttempts.remove(write.valueHash);
       } else {
-        uniqueAttempts.put(write.fingerprint, write);
+        uniqueAttempts.put(write.valueHash, write);
       }
-      previousFingerprint = write.fingerprint;
+      previousValueHash = write.valueHash;
     }
   }
 
   /** Records a receipt. Returns false if no such write was scheduled. */
   synchronized boolean recordReceipt(
       LogRecord.Operation operation, LogRecord.Row row, int historyIndex) {
-    List<WriteRecord> candidates = findAttempts(row.fingerprint());
+    List<WriteRecord> candidates = findAttempts(row.valueHash());
     int first =
         BinarySearch.countBelow(
             candidates.size(), i -> candidates.get(i).scheduledMicros, operation.scheduledMicros());
@@ -86,15 +86,15 @@ final class RowHistory {
     return false;
   }
 
-  /** Records that a read returned the value {@code fingerprint} at {@code timeMicros}. */
-  void recordAnswer(long fingerprint, int historyIndex, long version, long timeMicros) {
-    WriteRecord unique = findUniqueAttempt(fingerprint);
+  /** Records that a read returned the value {@code valueHash} at {@code timeMicros}. */
+  void recordAnswer(long valueHash, int historyIndex, long version, long timeMicros) {
+    WriteRecord unique = findUniqueAttempt(valueHash);
     if (unique != null) {
       unique.recordObservation(historyIndex, version, timeMicros);
       return;
     }
-    List<WriteRecord> candidates = findAttempts(fingerprint);
-    if (candidates.size() == 1 && fingerprint != initialState.fingerprint) {
+    List<WriteRecord> candidates = findAttempts(valueHash);
+    if (candidates.size() == 1 && valueHash != initialState.valueHash) {
       candidates.getFirst().recordObservation(historyIndex, version, timeMicros);
     } else if (!candidates.isEmpty()) {
       synchronized (this) {
@@ -102,7 +102,7 @@ final class RowHistory {
           ambiguousAnswerTimes = new HashMap<>();
         }
         ambiguousAnswerTimes.merge(
-            new AmbiguousAnswer(fingerprint, historyIndex, version), timeMicros, Math::min);
+            new AmbiguousAnswer(valueHash, historyIndex, version), timeMicros, Math::min);
       }
     }
   }
@@ -163,22 +163,22 @@ final class RowHistory {
   }
 
   /**
-   * Returns the commit that wrote the value {@code fingerprint}, or null if none did. The claimed
+   * Returns the commit that wrote the value {@code valueHash}, or null if none did. The claimed
    * version only decides between writes of equal bytes.
    */
-  @Nullable WriteRecord findCommitOfValue(long fingerprint, int historyIndex, long version) {
-    WriteRecord unique = findUniqueAttempt(fingerprint);
+  @Nullable WriteRecord findCommitOfValue(long valueHash, int historyIndex, long version) {
+    WriteRecord unique = findUniqueAttempt(valueHash);
     if (unique != null) {
       return unique.index == WriteRecord.UNORDERED ? null : unique;
     }
     WriteRecord claimed = commits.findVersion(historyIndex, version);
-    if (claimed != null && claimed.fingerprint == fingerprint) {
+    if (claimed != null && claimed.valueHash == valueHash) {
       return claimed;
     }
-    if (fingerprint == initialState.fingerprint) {
+    if (valueHash == initialState.valueHash) {
       return initialState;
     }
-    for (WriteRecord write : findAttempts(fingerprint).reversed()) {
+    for (WriteRecord write : findAttempts(valueHash).reversed()) {
       if (write.index != WriteRecord.UNORDERED) {
         return write;
       }
@@ -199,7 +199,7 @@ final class RowHistory {
     for (WriteRecord write : attempts) {
       if (write.hasVersion()) {
         versionedWrites.put(
-            new AmbiguousAnswer(write.fingerprint, write.historyIndex, write.version), write);
+            new AmbiguousAnswer(write.valueHash, write.historyIndex, write.version), write);
         firstVersion = Math.min(firstVersion, write.version);
       }
     }
@@ -208,11 +208,11 @@ final class RowHistory {
       AmbiguousAnswer answer = entry.getKey();
       WriteRecord write = versionedWrites.get(answer);
       if (write == null
-          && !(answer.fingerprint() == initialState.fingerprint
+          && !(answer.valueHash() == initialState.valueHash
               && answer.version() < firstVersion)) {
         write =
             findLastUnversioned(
-                answer.fingerprint(), findCommitBound(answer, entry.getValue(), settings));
+                answer.valueHash(), findCommitBound(answer, entry.getValue(), settings));
       }
       if (write != null) {
         write.recordObservation(answer.historyIndex(), answer.version(), entry.getValue());
@@ -230,8 +230,8 @@ final class RowHistory {
         + (audited ? Math.min(readMicros, outboxRecords.get(index).observedMicros()) : readMicros);
   }
 
-  private @Nullable WriteRecord findLastUnversioned(long fingerprint, long maxScheduledMicros) {
-    List<WriteRecord> candidates = findAttempts(fingerprint);
+  private @Nullable WriteRecord findLastUnversioned(long valueHash, long maxScheduledMicros) {
+    List<WriteRecord> candidates = findAttempts(valueHash);
     int count =
         BinarySearch.countBelow(
             candidates.size(), i -> candidates.get(i).scheduledMicros, maxScheduledMicros + 1);
@@ -241,15 +241,15 @@ final class RowHistory {
         .orElse(null);
   }
 
-  private @Nullable WriteRecord findUniqueAttempt(long fingerprint) {
-    return uniqueAttempts == null ? null : uniqueAttempts.get(fingerprint);
+  private @Nullable WriteRecord findUniqueAttempt(long valueHash) {
+    return uniqueAttempts == null ? null : uniqueAttempts.get(valueHash);
   }
 
-  /** Returns the attempts to write {@code fingerprint}, by scheduled time. */
-  private List<WriteRecord> findAttempts(long fingerprint) {
-    IntToLongFunction fingerprints = index -> attempts.get(index).fingerprint;
-    int start = BinarySearch.countBelow(attempts.size(), fingerprints, fingerprint);
+  /** Returns the attempts to write {@code valueHash}, by scheduled time. */
+  private List<WriteRecord> findAttempts(long valueHash) {
+    IntToLongFunction valueHashes = index -> attempts.get(index).valueHash;
+    int start = BinarySearch.countBelow(attempts.size(), valueHashes, valueHash);
     return attempts.subList(
-        start, BinarySearch.countBelow(attempts.size(), fingerprints, fingerprint + 1));
+        start, BinarySearch.countBelow(attempts.size(), valueHashes, valueHash + 1));
   }
 }

@@ -121,13 +121,13 @@ final class WriteHistory {
   private RowHistory getOrCreateRow(int id) {
     return Objects.requireNonNull(
         rows.updateAndGet(
-            id, row -> row != null ? row : new RowHistory(table.computeInitialFingerprint(id))));
+            id, row -> row != null ? row : new RowHistory(table.computeInitialValueHash(id))));
   }
 
   private void addAttempts(Request.Commit commit) {
     for (Request.RowWrite write : commit.rows()) {
       getOrCreateRow(write.id())
-          .addAttempt(write.fingerprint(), commit.scheduledMicros(), commit.plainSql());
+          .addAttempt(write.valueHash(), commit.scheduledMicros(), commit.plainSql());
     }
   }
 
@@ -154,9 +154,9 @@ final class WriteHistory {
           throw new IllegalStateException(
               "the logs do not belong to this workload: it does not schedule " + operation);
         }
-      } else if (history != null && row.fingerprint() >= 0) {
+      } else if (history != null && row.valueHash() >= 0) {
         history.recordAnswer(
-            row.fingerprint(),
+            row.valueHash(),
             findHistoryIndex(row.historyId()),
             row.version(),
             operation.endMicros());

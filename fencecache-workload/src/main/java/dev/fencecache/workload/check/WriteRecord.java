@@ -9,14 +9,14 @@ final class WriteRecord {
   static final long BEFORE_RUN = -NEVER;
   static final int UNORDERED = -1;
 
-  /** The fingerprint of an outbox record that matches no known write and cannot be a delete. */
+  /** The value hash of an outbox record that matches no known write and cannot be a delete. */
   static final long UNKNOWN_VALUE = -3;
 
   static final Comparator<WriteRecord> COMMIT_ORDER =
       Comparator.<WriteRecord>comparingInt(write -> write.historyIndex)
           .thenComparingLong(write -> write.version);
 
-  final long fingerprint;
+  final long valueHash;
 
   /** The write did not commit before this time. */
   final long scheduledMicros;
@@ -46,8 +46,8 @@ final class WriteRecord {
   /** The earliest start of a read while this was the row's newest commit. */
   volatile long firstReadMicros = NEVER;
 
-  WriteRecord(long fingerprint, long scheduledMicros) {
-    this.fingerprint = fingerprint;
+  WriteRecord(long valueHash, long scheduledMicros) {
+    this.valueHash = valueHash;
     this.scheduledMicros = scheduledMicros;
   }
 

@@ -54,7 +54,7 @@ public final class LogEncoder {
     writeNumber(operation.rows().size());
     for (Row row : operation.rows()) {
       writeNumber(row.id());
-      writeNumber(row.fingerprint());
+      writeNumber(row.valueHash());
       writeNumber(row.historyId() - previousHistoryId);
       previousHistoryId = row.historyId();
       writeNumber(row.version());

@@ -63,9 +63,9 @@ public final class LogReader {
     var rows = new ArrayList<Row>(rowCount);
     for (int index = 0; index < rowCount; index++) {
       int id = readInt();
-      long fingerprint = readLong();
+      long valueHash = readLong();
       historyId += readLong();
-      rows.add(new Row(id, fingerprint, historyId, readLong()));
+      rows.add(new Row(id, valueHash, historyId, readLong()));
     }
     return new Operation(
         write,

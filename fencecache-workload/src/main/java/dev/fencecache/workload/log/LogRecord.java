@@ -41,12 +41,12 @@ public sealed interface LogRecord {
       implements LogRecord {}
 
   /** One key of an {@link Operation}. */
-  record Row(int id, long fingerprint, long historyId, long version) {
+  record Row(int id, long valueHash, long historyId, long version) {
     public static Row fromAnswer(int id, Answer answer) {
       byte[] value = answer.value();
       return new Row(
           id,
-          Values.computeFingerprint(id, value == null ? null : ByteBuffer.wrap(value)),
+          Values.computeValueHash(id, value == null ? null : ByteBuffer.wrap(value)),
           answer.historyId(),
           answer.version());
     }
@@ -59,7 +59,7 @@ public sealed interface LogRecord {
       var rows = new ArrayList<Row>(commit.rows().size());
       for (Request.RowWrite write : commit.rows()) {
         rows.add(
-            new Row(write.id(), write.fingerprint(), historyId, versions.applyAsLong(rows.size())));
+            new Row(write.id(), write.valueHash(), historyId, versions.applyAsLong(rows.size())));
       }
       return rows;
     }

@@ -214,7 +214,7 @@ final class CacheAsideClient implements SystemClient {
     long version = buffer.getLong();
     return new Row(
         id,
-        Values.computeFingerprint(id, version == Answer.NO_VERSION ? null : buffer),
+        Values.computeValueHash(id, version == Answer.NO_VERSION ? null : buffer),
         historyId,
         version);
   }

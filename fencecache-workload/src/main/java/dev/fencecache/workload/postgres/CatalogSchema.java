@@ -69,7 +69,7 @@ final class CatalogSchema implements WorkloadSchema {
         "product",
         rows.getRowCount(),
         product -> {
-          long placement = rows.computeInitialFingerprint(Catalog.toId(product, Catalog.PLACEMENT));
+          long placement = rows.computeInitialValueHash(Catalog.toId(product, Catalog.PLACEMENT));
           return Map.of(
               "id",
               product,
@@ -155,7 +155,7 @@ final class CatalogSchema implements WorkloadSchema {
     int offset = Catalog.getOffset(write.id());
     int position =
         offset < Catalog.FIRST_IMAGE ? offset - Catalog.PAGE : offset - Catalog.FIRST_IMAGE;
-    if (write.fingerprint() == Values.ABSENT) {
+    if (write.valueHash() == Values.ABSENT) {
       return runEdit(
           connection,
           index,
@@ -163,8 +163,8 @@ final class CatalogSchema implements WorkloadSchema {
           index,
           position);
     }
-    String text = Catalog.formatText(write.id(), write.fingerprint());
-    int number = Catalog.computeNumber(index, write.fingerprint());
+    String text = Catalog.formatText(write.id(), write.valueHash());
+    int number = Catalog.computeNumber(index, write.valueHash());
     return switch (offset) {
       case Catalog.PAGE -> runEdit(connection, index, EDIT_PAGE, text, index, number, index);
       case Catalog.PLACEMENT ->
@@ -174,7 +174,7 @@ final class CatalogSchema implements WorkloadSchema {
               MOVE_PRODUCT,
               text,
               number,
-              Catalog.findCategory(index, write.fingerprint()),
+              Catalog.findCategory(index, write.valueHash()),
               index);
       case Catalog.FIRST_SLUG, Catalog.FIRST_SLUG + 1 ->
           runEdit(connection, index, RENAME_SLUG, Catalog.formatSlug(write.id()), text, index);
@@ -214,12 +214,12 @@ final class CatalogSchema implements WorkloadSchema {
 
   private static String formatInitialText(Table rows, int index, int offset) {
     int id = Catalog.toId(index, offset);
-    return Catalog.formatText(id, rows.computeInitialFingerprint(id));
+    return Catalog.formatText(id, rows.computeInitialValueHash(id));
   }
 
   private static int computeInitialPrice(Table rows, int product, int offset) {
     return Catalog.computeNumber(
-        product, rows.computeInitialFingerprint(Catalog.toId(product, offset)));
+        product, rows.computeInitialValueHash(Catalog.toId(product, offset)));
   }
 
   private static void insertNames(Connection connection, Table rows, int offset, int rowCount)

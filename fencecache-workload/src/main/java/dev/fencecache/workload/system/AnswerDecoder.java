@@ -25,7 +25,7 @@ interface AnswerDecoder {
       rows.add(
           new Row(
               id,
-              Values.computeFingerprint(id, result.getValueBuffer()),
+              Values.computeValueHash(id, result.getValueBuffer()),
               result.getHistoryId(),
               result.getVersion()));
     }

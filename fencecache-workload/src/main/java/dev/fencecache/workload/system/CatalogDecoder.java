@@ -85,10 +85,10 @@ record CatalogDecoder(Catalog catalog) implements AnswerDecoder {
       unlisted.clear(product - firstProduct);
       Row placement = decodePlacement(product, entry);
       int entryId = Catalog.toId(product, Catalog.getOffset(id));
-      int rank = Catalog.computeNumber(product, placement.fingerprint());
+      int rank = Catalog.computeNumber(product, placement.valueHash());
       rows.add(
           requireConsistency(
-              createRow(entryId, placement.fingerprint(), placement.version()),
+              createRow(entryId, placement.valueHash(), placement.version()),
               entry.size() == ENTRY_FIELD_COUNT && rank <= previousRank));
       previousRank = rank;
       decodePage(product, entry.path("page"), rows);
@@ -161,7 +161,7 @@ record CatalogDecoder(Catalog catalog) implements AnswerDecoder {
         decodeName(Catalog.toId(catalog.findSeller(product), Catalog.SELLER), page.path("seller")));
     rows.add(
         decodeName(
-            Catalog.toId(Catalog.findCategory(product, placement.fingerprint()), Catalog.CATEGORY),
+            Catalog.toId(Catalog.findCategory(product, placement.valueHash()), Catalog.CATEGORY),
             page.path("category")));
   }
 
@@ -169,7 +169,7 @@ record CatalogDecoder(Catalog catalog) implements AnswerDecoder {
     return variant.size() == VARIANT_FIELD_COUNT
         && variant.path("revision").asLong(-1) == write.version()
         && variant.path("price_cents").asInt(-1)
-            == Catalog.computeNumber(Catalog.getIndex(write.id()), write.fingerprint());
+            == Catalog.computeNumber(Catalog.getIndex(write.id()), write.valueHash());
   }
 
   private static Row decodePlacement(int product, JsonNode object) {
@@ -183,15 +183,15 @@ record CatalogDecoder(Catalog catalog) implements AnswerDecoder {
   }
 
   private static Row decodeText(int id, JsonNode object, String textField, String revisionField) {
-    long fingerprint;
+    long valueHash;
     try {
-      fingerprint =
-          Values.computeFingerprint(
+      valueHash =
+          Values.computeValueHash(
               id, ByteBuffer.wrap(Base64.getDecoder().decode(object.path(textField).asText())));
     } catch (IllegalArgumentException e) {
-      fingerprint = Values.CORRUPT;
+      valueHash = Values.CORRUPT;
     }
-    return createRow(id, fingerprint, object.path(revisionField).asLong());
+    return createRow(id, valueHash, object.path(revisionField).asLong());
   }
 
   private static Row requireConsistency(Row row, boolean consistent) {
@@ -202,7 +202,7 @@ record CatalogDecoder(Catalog catalog) implements AnswerDecoder {
     return createRow(id, Values.ABSENT, LogRecord.NO_VERSION);
   }
 
-  private static Row createRow(int id, long fingerprint, long revision) {
-    return new Row(id, fingerprint, Catalog.HISTORY_ID, revision);
+  private static Row createRow(int id, long valueHash, long revision) {
+    return new Row(id, valueHash, Catalog.HISTORY_ID, revision);
   }
 }

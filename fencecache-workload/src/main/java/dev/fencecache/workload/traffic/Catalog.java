@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
 /**
  * The contents of a product catalog, in the checker's terms. Each part of a view's value that a
  * transaction can change alone has an id, and is checked like a row: it is absent, or has text that
- * a fingerprint determines. A column that two views show has two ids, because the promises hold per
+ * a value hash determines. A column that two views show has two ids, because the promises hold per
  * key. Thread-safe.
  *
  * <p>Each group of 32 products shares two categories, between which its products move. Each product
@@ -91,21 +91,21 @@ public record Catalog(int productCount) {
     return product % getSellerCount();
   }
 
-  public static int findCategory(int product, long placementFingerprint) {
-    return findFirstCategory(product) + computeNumber(product, placementFingerprint) % 2;
+  public static int findCategory(int product, long placementValueHash) {
+    return findFirstCategory(product) + computeNumber(product, placementValueHash) % 2;
   }
 
-  /** Returns the price or rank that a write with {@code fingerprint} gives the product. */
-  public static int computeNumber(int product, long fingerprint) {
-    return Math.floorMod(Hashing.komihash5_0().hashLongLongToLong(product, fingerprint), 1_000_000);
+  /** Returns the price or rank that a write with {@code valueHash} gives the product. */
+  public static int computeNumber(int product, long valueHash) {
+    return Math.floorMod(Hashing.komihash5_0().hashLongLongToLong(product, valueHash), 1_000_000);
   }
 
   public static String formatSlug(int id) {
     return "product-" + getIndex(id) + "-" + (getOffset(id) - FIRST_SLUG);
   }
 
-  public static String formatText(int id, long fingerprint) {
-    return Base64.getEncoder().encodeToString(Values.createValue(id, fingerprint));
+  public static String formatText(int id, long valueHash) {
+    return Base64.getEncoder().encodeToString(Values.createValue(id, valueHash));
   }
 
   /** Returns the key of the view that shows {@code id}. */
@@ -122,20 +122,20 @@ public record Catalog(int productCount) {
     };
   }
 
-  /** Returns whether {@code id} exists at the start, when it would have {@code fingerprint}. */
-  boolean existsInitially(int id, long fingerprint) {
+  /** Returns whether {@code id} exists at the start, when it would have {@code valueHash}. */
+  boolean existsInitially(int id, long valueHash) {
     int index = getIndex(id);
     return switch (getOffset(id)) {
       case PAGE -> index < productCount;
-      case FIRST_LISTING, FIRST_LISTING + 1 -> id == findListingId(index, fingerprint);
+      case FIRST_LISTING, FIRST_LISTING + 1 -> id == findListingId(index, valueHash);
       case FIRST_VARIANT, FIRST_IMAGE, PLACEMENT, FIRST_SLUG, LABEL, SELLER, CATEGORY -> true;
       default -> false;
     };
   }
 
   /** Returns the id of the listing entry that the product has after a placement. */
-  public static int findListingId(int product, long placementFingerprint) {
-    return toId(product, FIRST_LISTING + findCategory(product, placementFingerprint) % 2);
+  public static int findListingId(int product, long placementValueHash) {
+    return toId(product, FIRST_LISTING + findCategory(product, placementValueHash) % 2);
   }
 
   /** Returns the id of one such {@code part} of the product. */
@@ -161,10 +161,10 @@ public record Catalog(int productCount) {
           List.of(
               write, new RowWrite(toId(index, 2 * FIRST_SLUG + 1 - offset), Values.ABSENT, false));
       case FIRST_LISTING, FIRST_LISTING + 1 -> {
-        int listingId = findListingId(index, write.fingerprint());
+        int listingId = findListingId(index, write.valueHash());
         yield List.of(
-            new RowWrite(toId(index, PLACEMENT), write.fingerprint(), false),
-            new RowWrite(listingId, write.fingerprint(), write.readAfterWrite()),
+            new RowWrite(toId(index, PLACEMENT), write.valueHash(), false),
+            new RowWrite(listingId, write.valueHash(), write.readAfterWrite()),
             new RowWrite(
                 toId(index, 2 * FIRST_LISTING + 1 - getOffset(listingId)), Values.ABSENT, false));
       }

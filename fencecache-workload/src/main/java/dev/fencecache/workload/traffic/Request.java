@@ -37,11 +37,11 @@ public sealed interface Request {
       boolean plainSql)
       implements Request {}
 
-  /** An upsert, or a delete if {@code fingerprint} is {@link Values#ABSENT}. */
-  record RowWrite(int id, long fingerprint, boolean readAfterWrite) {
+  /** An upsert, or a delete if {@code valueHash} is {@link Values#ABSENT}. */
+  record RowWrite(int id, long valueHash, boolean readAfterWrite) {
     /** Returns the value to write, or null for a delete. */
     public byte @Nullable [] createValue() {
-      return fingerprint == Values.ABSENT ? null : Values.createValue(id, fingerprint);
+      return valueHash == Values.ABSENT ? null : Values.createValue(id, valueHash);
     }
   }
 }

@@ -178,11 +178,11 @@ public final class StreamSchedule {
     for (int id : ids.length == 1 ? ids : IntStream.of(ids).distinct().toArray()) {
       int size =
           valueSize == null ? table.computeSize(id) : valueSize.findValue(random.nextDouble());
-      long fingerprint =
+      long valueHash =
           drawBoolean(writes.deleteShare())
               ? Values.ABSENT
-              : Values.createFingerprint(random.nextLong(), size);
-      rows.add(new Request.RowWrite(id, fingerprint, drawBoolean(writes.readAfterWriteShare())));
+              : Values.createValueHash(random.nextLong(), size);
+      rows.add(new Request.RowWrite(id, valueHash, drawBoolean(writes.readAfterWriteShare())));
     }
     if (stream.part() != null) {
       return createCatalogCommit(rows);

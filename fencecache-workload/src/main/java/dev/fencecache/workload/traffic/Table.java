@@ -59,16 +59,16 @@ public final class Table {
     return keyspace.valueSize().findValue(position - Math.floor(position));
   }
 
-  public long computeInitialFingerprint(int id) {
-    long fingerprint = Values.createFingerprint(Values.INITIAL_TAG, computeSize(id));
+  public long computeInitialValueHash(int id) {
+    long valueHash = Values.createValueHash(Values.INITIAL_TAG, computeSize(id));
     boolean exists =
-        catalog != null ? catalog.existsInitially(id, fingerprint) : id < getRowCount();
-    return exists ? fingerprint : Values.ABSENT;
+        catalog != null ? catalog.existsInitially(id, valueHash) : id < getRowCount();
+    return exists ? valueHash : Values.ABSENT;
   }
 
   /** Requires {@code id < getRowCount()}. */
   public byte[] createInitialValue(int id) {
-    return Values.createValue(id, computeInitialFingerprint(id));
+    return Values.createValue(id, computeInitialValueHash(id));
   }
 
   /** Returns the size of all initial keys and values. */

@@ -9,18 +9,18 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Self-describing, incompressible values. A <em>fingerprint</em> is a value's length and a 40-bit
- * tag that identifies the write. The row id and the fingerprint determine every byte, so a reader
- * verifies a whole value by itself and logs only the fingerprint.
+ * Self-describing, incompressible values. A <em>value hash</em> is a value's length and a 40-bit
+ * tag that identifies the write. The row id and the value hash determine every byte, so a reader
+ * verifies a whole value by itself and logs only the value hash.
  *
- * <p>A value is a slice of a fixed random sequence, chosen by id and fingerprint, whose first five
+ * <p>A value is a slice of a fixed random sequence, chosen by id and value hash, whose first five
  * bytes are replaced with the masked tag. Shorter values have a truncated tag.
  */
 public final class Values {
-  /** The fingerprint of a delete and of "no such row". */
+  /** The value hash of a delete and of "no such row". */
   public static final long ABSENT = -1;
 
-  /** The fingerprint of bytes that no write to the row can have produced. */
+  /** The value hash of bytes that no write to the row can have produced. */
   public static final long CORRUPT = -2;
 
   /** The tag of the rows loaded before the run. */
@@ -38,19 +38,19 @@ public final class Values {
 
   private Values() {}
 
-  public static long createFingerprint(long tag, int length) {
+  public static long createValueHash(long tag, int length) {
     long tagMask = (1L << (Byte.SIZE * Math.min(length, TAG_BYTES))) - 1;
     return ((tag & tagMask) << LENGTH_BITS) | length;
   }
 
-  public static int getLength(long fingerprint) {
-    return (int) (fingerprint & ((1 << LENGTH_BITS) - 1));
+  public static int getLength(long valueHash) {
+    return (int) (valueHash & ((1 << LENGTH_BITS) - 1));
   }
 
-  public static byte[] createValue(int id, long fingerprint) {
-    int offset = computeSliceOffset(id, fingerprint);
-    byte[] value = Arrays.copyOfRange(RANDOM_BYTES, offset, offset + getLength(fingerprint));
-    long header = (fingerprint >>> LENGTH_BITS) ^ HASHER.hashLongToLong(id);
+  public static byte[] createValue(int id, long valueHash) {
+    int offset = computeSliceOffset(id, valueHash);
+    byte[] value = Arrays.copyOfRange(RANDOM_BYTES, offset, offset + getLength(valueHash));
+    long header = (valueHash >>> LENGTH_BITS) ^ HASHER.hashLongToLong(id);
     for (int index = 0; index < Math.min(value.length, TAG_BYTES); index++) {
       value[index] = (byte) (header >>> (Byte.SIZE * index));
     }
@@ -58,7 +58,7 @@ public final class Values {
   }
 
   /** Verifies every remaining byte of {@code value}, which is null for "no such row". */
-  public static long computeFingerprint(int id, @Nullable ByteBuffer value) {
+  public static long computeValueHash(int id, @Nullable ByteBuffer value) {
     if (value == null) {
       return ABSENT;
     }
@@ -71,17 +71,17 @@ public final class Values {
     for (int index = 0; index < headerLength; index++) {
       header |= (value.get(value.position() + index) & 0xFFL) << (Byte.SIZE * index);
     }
-    long fingerprint = createFingerprint(header ^ HASHER.hashLongToLong(id), length);
+    long valueHash = createValueHash(header ^ HASHER.hashLongToLong(id), length);
     int bodyLength = length - headerLength;
     var expectedBody =
         ByteBuffer.wrap(
-            RANDOM_BYTES, computeSliceOffset(id, fingerprint) + headerLength, bodyLength);
+            RANDOM_BYTES, computeSliceOffset(id, valueHash) + headerLength, bodyLength);
     return value.slice(value.position() + headerLength, bodyLength).equals(expectedBody)
-        ? fingerprint
+        ? valueHash
         : CORRUPT;
   }
 
-  private static int computeSliceOffset(int id, long fingerprint) {
-    return (int) HASHER.hashLongLongToLong(id, fingerprint) & (SLICE_OFFSET_COUNT - 1);
+  private static int computeSliceOffset(int id, long valueHash) {
+    return (int) HASHER.hashLongLongToLong(id, valueHash) & (SLICE_OFFSET_COUNT - 1);
   }
 }

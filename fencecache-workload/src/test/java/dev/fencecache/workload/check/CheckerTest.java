@@ -340,7 +340,7 @@ class CheckerTest {
   void ordersAHistoryThatTheAuditMissedBeforeThePromotedOne() {
     history.usePlainSql();
     long crashHistoryId = 9;
-    Row lostValue = new Row(FIRST.id(), FIRST.fingerprint(), crashHistoryId, FIRST.version());
+    Row lostValue = new Row(FIRST.id(), FIRST.valueHash(), crashHistoryId, FIRST.version());
     history.addUnauditedWrite(WRITER, 1000, lostValue);
     history.addUnauditedWrite(WRITER, 2000, moveToSecondHistory(SECOND));
     history.addEmptyAuditBatch(2002, ConstructedHistory.SECOND_HISTORY);
@@ -361,8 +361,8 @@ class CheckerTest {
   void ordersRepeatedCommitBeforeLaterWriteOfFirstHistory(long receiptIncrease) {
     long secondId = ConstructedHistory.SECOND_HISTORY;
     Row repeated =
-        new Row(FIRST.id(), FIRST.fingerprint(), secondId, FIRST.version() + receiptIncrease);
-    Row raised = new Row(SECOND.id(), SECOND.fingerprint(), secondId, SECOND.version() + 1000);
+        new Row(FIRST.id(), FIRST.valueHash(), secondId, FIRST.version() + receiptIncrease);
+    Row raised = new Row(SECOND.id(), SECOND.valueHash(), secondId, SECOND.version() + 1000);
     history.addRead(READER, 500, INITIAL);
     history.addUnauditedWrite(WRITER, 1000, repeated);
     history.addUnauditedWrite(READER, 1000, SECOND);

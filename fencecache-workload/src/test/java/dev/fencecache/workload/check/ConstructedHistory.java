@@ -25,7 +25,7 @@ final class ConstructedHistory {
   private static final int ID = 3;
   private static final Workload WORKLOAD = TestWorkloads.createWorkload(TestWorkloads.READ_STREAM);
   static final Row INITIAL =
-      new Row(ID, new Table(WORKLOAD).computeInitialFingerprint(ID), FIRST_HISTORY, 1);
+      new Row(ID, new Table(WORKLOAD).computeInitialValueHash(ID), FIRST_HISTORY, 1);
   static final Row NOT_FOUND = createDelete(LogRecord.NO_VERSION);
 
   private final RunLogs logs;
@@ -45,7 +45,7 @@ final class ConstructedHistory {
   }
 
   static Row createValue(long tag, long version) {
-    return new Row(ID, Values.createFingerprint(tag, 100), FIRST_HISTORY, version);
+    return new Row(ID, Values.createValueHash(tag, 100), FIRST_HISTORY, version);
   }
 
   static Row createDelete(long version) {
@@ -53,7 +53,7 @@ final class ConstructedHistory {
   }
 
   static Row moveToSecondHistory(Row row) {
-    return new Row(ID, row.fingerprint(), SECOND_HISTORY, row.version());
+    return new Row(ID, row.valueHash(), SECOND_HISTORY, row.version());
   }
 
   /** Adds a write that is acknowledged after 1 ms and audited after 2 ms. */
@@ -79,7 +79,7 @@ final class ConstructedHistory {
             0,
             0,
             startMillis * 1000,
-            List.of(new Request.RowWrite(ID, row.fingerprint(), false)),
+            List.of(new Request.RowWrite(ID, row.valueHash(), false)),
             plainSql));
   }
 

@@ -62,14 +62,14 @@ class CatalogDecoderTest {
   @Test
   void detectsThePageOfAnotherProduct() {
     assertThat(decodeValue(Catalog.PAGE, formatPage(PRODUCT + 1)))
-        .anyMatch(row -> row.fingerprint() == Values.CORRUPT);
+        .anyMatch(row -> row.valueHash() == Values.CORRUPT);
   }
 
   @Test
   void detectsAListingThatIsIncompleteRepeatedOrOutOfOrder() {
     List<String> entries =
         IntStream.range(32, 64)
-            .filter(product -> findFingerprint(product, Catalog.FIRST_LISTING) != Values.ABSENT)
+            .filter(product -> findValueHash(product, Catalog.FIRST_LISTING) != Values.ABSENT)
             .boxed()
             .sorted(Comparator.comparingInt(product -> -computeNumber(product, Catalog.PLACEMENT)))
             .map(
@@ -100,7 +100,7 @@ class CatalogDecoderTest {
   }
 
   private static boolean isInitial(Row row) {
-    return row.fingerprint() == TABLE.computeInitialFingerprint(row.id());
+    return row.valueHash() == TABLE.computeInitialValueHash(row.id());
   }
 
   private static String formatPage(int product) {
@@ -117,7 +117,7 @@ class CatalogDecoderTest {
             formatText(product, Catalog.PLACEMENT),
             formatName(CATALOG.findSeller(product), Catalog.SELLER),
             formatName(
-                Catalog.findCategory(product, findFingerprint(product, Catalog.PLACEMENT)),
+                Catalog.findCategory(product, findValueHash(product, Catalog.PLACEMENT)),
                 Catalog.CATEGORY),
             computeNumber(product, Catalog.PAGE),
             formatName(CATALOG.findLabel(product), Catalog.LABEL),
@@ -131,14 +131,14 @@ class CatalogDecoderTest {
   }
 
   private static String formatText(int index, int offset) {
-    return Catalog.formatText(Catalog.toId(index, offset), findFingerprint(index, offset));
+    return Catalog.formatText(Catalog.toId(index, offset), findValueHash(index, offset));
   }
 
   private static int computeNumber(int product, int offset) {
-    return Catalog.computeNumber(product, findFingerprint(product, offset));
+    return Catalog.computeNumber(product, findValueHash(product, offset));
   }
 
-  private static long findFingerprint(int index, int offset) {
-    return TABLE.computeInitialFingerprint(Catalog.toId(index, offset));
+  private static long findValueHash(int index, int offset) {
+    return TABLE.computeInitialValueHash(Catalog.toId(index, offset));
   }
 }

@@ -13,25 +13,25 @@ class ValuesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 4, 5, 6, 1000, Limits.MAX_VALUE_BYTES})
-  void recoversTheFingerprintAtEverySize(int length) {
-    long fingerprint = Values.createFingerprint(0x1234_5678_9ABC_DEF0L, length);
+  void recoversTheValueHashAtEverySize(int length) {
+    long valueHash = Values.createValueHash(0x1234_5678_9ABC_DEF0L, length);
 
-    assertThat(Values.computeFingerprint(ID, ByteBuffer.wrap(Values.createValue(ID, fingerprint))))
-        .isEqualTo(fingerprint);
+    assertThat(Values.computeValueHash(ID, ByteBuffer.wrap(Values.createValue(ID, valueHash))))
+        .isEqualTo(valueHash);
   }
 
   @Test
   void detectsEveryChangedByteATruncationAndAnotherRowsValue() {
-    byte[] value = Values.createValue(ID, Values.createFingerprint(7, 100));
+    byte[] value = Values.createValue(ID, Values.createValueHash(7, 100));
 
     for (int index = 0; index < value.length; index++) {
       byte[] changed = value.clone();
       changed[index]++;
-      assertThat(Values.computeFingerprint(ID, ByteBuffer.wrap(changed))).isEqualTo(Values.CORRUPT);
+      assertThat(Values.computeValueHash(ID, ByteBuffer.wrap(changed))).isEqualTo(Values.CORRUPT);
     }
-    assertThat(Values.computeFingerprint(ID, ByteBuffer.wrap(value, 0, 99)))
+    assertThat(Values.computeValueHash(ID, ByteBuffer.wrap(value, 0, 99)))
         .isEqualTo(Values.CORRUPT);
-    assertThat(Values.computeFingerprint(ID + 1, ByteBuffer.wrap(value))).isEqualTo(Values.CORRUPT);
+    assertThat(Values.computeValueHash(ID + 1, ByteBuffer.wrap(value))).isEqualTo(Values.CORRUPT);
   }
 
   @ParameterizedTest
