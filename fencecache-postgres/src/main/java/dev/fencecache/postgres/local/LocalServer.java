@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class LocalServer implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  // A new server has no WAL segments to recycle, and commits wait while it creates one.
+  private static final int SMALL_WAL_SEGMENT_MEBIBYTES = 2;
   private static final List<String> BASE_SETTINGS =
       List.of(
           "listen_addresses = '127.0.0.1'",
@@ -65,6 +67,17 @@ public final class LocalServer implements AutoCloseable {
   /** Like the other form, with a given {@code password} for the superuser. */
   public static LocalServer createPrimary(
       ProcessStarter starter, int port, List<String> settings, String password) throws IOException {
+    return createPrimary(starter, port, settings, password, SMALL_WAL_SEGMENT_MEBIBYTES);
+  }
+
+  /** Like the other forms, with a given size of the WAL segments. */
+  public static LocalServer createPrimary(
+      ProcessStarter starter,
+      int port,
+      List<String> settings,
+      String password,
+      int walSegmentMebibytes)
+      throws IOException {
     var server = new LocalServer(starter, port, password);
     Files.writeString(server.directory.resolve("password"), server.password);
     server.runProgram(
@@ -74,8 +87,7 @@ public final class LocalServer implements AutoCloseable {
         "--auth=scram-sha-256",
         "--encoding=UTF8",
         "--no-locale",
-        // A new server has no WAL segments to recycle, and commits wait while it creates one.
-        "--wal-segsize=2",
+        "--wal-segsize=" + walSegmentMebibytes,
         "--no-sync");
     Files.write(
         server.directory.resolve("data/postgresql.conf"),
@@ -222,7 +234,7 @@ public final class LocalServer implements AutoCloseable {
   private synchronized void stopServer(String signal) {
     if (process != null && process.isAlive()) {
       runProgram("pg_ctl", "kill", signal, Long.toString(process.pid()));
-      process.onExit().join();
+      Programs.waitForExit(process);
     }
     process = null;
   }

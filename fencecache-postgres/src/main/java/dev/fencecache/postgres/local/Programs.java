@@ -51,12 +51,25 @@ public final class Programs {
     try {
       Process process = command.start();
       String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-      if (process.onExit().join().exitValue() != 0) {
+      if (waitForExit(process) != 0) {
         throw new IllegalStateException("command=" + command.command() + " failed: " + output);
       }
       return output;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Returns the exit code of {@code process}. {@link Process#onExit} would need a thread of the
+   * common pool, all of whose threads can be waiting for a lock that the caller holds.
+   */
+  public static int waitForExit(Process process) {
+    try {
+      return process.waitFor();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("the wait for pid=" + process.pid() + " was interrupted", e);
     }
   }
 

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /**
  * Checks one machine's logs in two parallel passes: the first finds each write's order and commit
- * time, and the second readCheckers and scores every request.
+ * time, and the second checks and scores every request.
  */
 public final class Checker {
   /** The checker's output for one machine. */

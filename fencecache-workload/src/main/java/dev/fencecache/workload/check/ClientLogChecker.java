@@ -9,6 +9,7 @@ import dev.fencecache.workload.log.LogRecord.Operation;
 import dev.fencecache.workload.log.LogRecord.Row;
 import dev.fencecache.workload.statistics.RunStatistics;
 import dev.fencecache.workload.statistics.ScoredRequest;
+import dev.fencecache.workload.traffic.Handover;
 import dev.fencecache.workload.traffic.StreamSchedule;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,6 +22,7 @@ final class ClientLogChecker {
   private final WriteHistory history;
   private final long clockErrorMicros;
   private final List<ClientOutage> outages;
+  private final List<Handover> handovers;
   private final Findings findings;
   private final RunStatistics statistics;
   private final long[] scoredCountByStream;
@@ -41,6 +43,7 @@ final class ClientLogChecker {
         settings.faultLog().clientOutages().stream()
             .filter(outage -> outage.clientIndex() == clientIndex)
             .toList();
+    this.handovers = settings.faultLog().handovers();
     this.findings = findings;
     this.statistics = RunStatistics.createEmpty(workload);
     this.scoredCountByStream = new long[streams.size()];
@@ -99,7 +102,7 @@ final class ClientLogChecker {
 
   private boolean overlapsOutage(Operation operation) {
     for (ClientOutage outage : outages) {
-      if (operation.scheduledMicros() <= outage.endMicros()
+      if (operation.scheduledMicros() < outage.endMicros()
           && outage.startMicros() <= operation.endMicros()) {
         return true;
       }
@@ -110,11 +113,29 @@ final class ClientLogChecker {
   /** A killed client logs nothing, so its excluded requests are counted from its schedule. */
   private void countExcludedRequests() {
     for (int index = 0; index < streams.size(); index++) {
-      var schedule =
-          new StreamSchedule(workload, history.getTable(), streams.get(index), index, clientIndex);
       statistics.recordExcluded(
           streams.get(index).startMicros(),
-          schedule.skipUntil(Long.MAX_VALUE) - scoredCountByStream[index]);
+          countAssignedRequests(index) - scoredCountByStream[index]);
     }
+  }
+
+  /** Counts the client's own requests outside its handovers, and those that it adopted. */
+  private long countAssignedRequests(int streamIndex) {
+    var schedule =
+        new StreamSchedule(
+            workload, history.getTable(), streams.get(streamIndex), streamIndex, clientIndex);
+    long requestCount = 0;
+    for (Handover handover : handovers) {
+      if (handover.lostIndexes().contains(clientIndex)) {
+        requestCount += schedule.skipUntil(handover.startMicros());
+        schedule.skipUntil(handover.endMicros());
+      }
+      for (StreamSchedule adopted :
+          StreamSchedule.listAdoptedSchedules(
+              workload, history.getTable(), streamIndex, clientIndex, handover)) {
+        requestCount += adopted.skipUntil(Long.MAX_VALUE);
+      }
+    }
+    return requestCount + schedule.skipUntil(Long.MAX_VALUE);
   }
 }

@@ -70,8 +70,7 @@ final class ReadChecker {
           ? reportUncommitted(read, answer)
           : checkCommit(read, answer, historyIndex, commits, absence);
     }
-    WriteRecord commit =
-        row.findCommitOfValue(answer.valueHash(), historyIndex, answer.version());
+    WriteRecord commit = row.findCommitOfValue(answer.valueHash(), historyIndex, answer.version());
     if (commit == null || commit.scheduledMicros > latestScheduledMicros) {
       return reportUncommitted(read, answer);
     }

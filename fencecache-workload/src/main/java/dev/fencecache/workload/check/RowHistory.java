@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The writes of one row. It is built in steps that do not overlap, each of which may use many
  * threads: add attempts and outbox records, {@link #indexAttempts}, record receipts and
- * observations, {@link #orderCommits}, and then readChecker reads.
+ * observations, {@link #orderCommits}, and then check reads.
  */
 final class RowHistory {
   private static final Comparator<WriteRecord> VALUE_HASH_ORDER =
@@ -60,8 +60,7 @@ final class RowHistory {
     uniqueAttempts = new LongObjectHashMap<>(2 * attempts.size());
     long previousValueHash = Values.CORRUPT;
     for (WriteRecord write : attempts) {
-      if (write.valueHash == previousValueHash
-          || write.valueHash == initialState.valueHash) {
+      if (write.valueHash == previousValueHash || write.valueHash == initialState.valueHash) {
         uniqueAttempts.remove(write.valueHash);
       } else {
         uniqueAttempts.put(write.valueHash, write);
@@ -208,8 +207,7 @@ final class RowHistory {
       AmbiguousAnswer answer = entry.getKey();
       WriteRecord write = versionedWrites.get(answer);
       if (write == null
-          && !(answer.valueHash() == initialState.valueHash
-              && answer.version() < firstVersion)) {
+          && !(answer.valueHash() == initialState.valueHash && answer.version() < firstVersion)) {
         write =
             findLastUnversioned(
                 answer.valueHash(), findCommitBound(answer, entry.getValue(), settings));

@@ -7,13 +7,14 @@ import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.workload.format.EnumNames;
 import dev.fencecache.workload.format.Fault;
 import dev.fencecache.workload.format.InvalidWorkloadException;
-import dev.fencecache.workload.format.TrafficStream;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.generator.TransactionWriter;
 import dev.fencecache.workload.postgres.MachineServers;
 import dev.fencecache.workload.postgres.PostgresWorkloadDatabase;
 import dev.fencecache.workload.postgres.SqlWriter;
+import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** The values of {@code --database}. */
@@ -21,13 +22,17 @@ public enum DatabaseKind {
   BUILTIN,
   POSTGRES;
 
-  /** Returns the database's part in the runner's process. */
-  public WorkloadDatabase createDatabase(Workload workload) {
+  /**
+   * Returns the database's part in the runner's process.
+   *
+   * @param installed whether fencecache is installed in it
+   */
+  public WorkloadDatabase createDatabase(Workload workload, boolean installed) {
     return switch (this) {
       case BUILTIN ->
           (directory, topology, settings) ->
               LocalCluster.create(directory, topology, settings, Lifetime.OWNED);
-      case POSTGRES -> new PostgresWorkloadDatabase(workload);
+      case POSTGRES -> new PostgresWorkloadDatabase(workload, installed);
     };
   }
 
@@ -45,10 +50,11 @@ public enum DatabaseKind {
   }
 
   /** Returns a load generator's writer for {@code sql_share}, if the database has SQL. */
-  public Optional<TransactionWriter> createSqlWriter(Workload workload, Deployment deployment) {
+  public Optional<TransactionWriter> createSqlWriter(
+      Workload workload, Deployment deployment, boolean installed) {
     return switch (this) {
       case BUILTIN -> Optional.empty();
-      case POSTGRES -> Optional.of(new SqlWriter(workload, deployment));
+      case POSTGRES -> Optional.of(new SqlWriter(workload, deployment, installed));
     };
   }
 
@@ -65,15 +71,14 @@ public enum DatabaseKind {
     if (workload.keyspace().catalog()) {
       throw new InvalidWorkloadException("a catalog requires --database postgres");
     }
-    if (workload.listFaults().stream().anyMatch(fault -> fault.kind() == Fault.Kind.PROMOTE)) {
+    if (workload.hasFault(Fault.Kind.PROMOTE)) {
       throw new InvalidWorkloadException("a fault of type promote requires --database postgres");
     }
-    for (TrafficStream stream : workload.listStreams()) {
-      if (stream.writes() != null && stream.writes().sqlShare() > 0) {
-        throw new InvalidWorkloadException(
-            "sql_share of stream '" + stream.name() + "' requires --database postgres");
-      }
-    }
+  }
+
+  /** Returns the addresses of the database's own servers, by the id of the origin beside each. */
+  public Map<String, InetSocketAddress> listServerAddresses(Deployment deployment) {
+    return this == BUILTIN ? Map.of() : MachineServers.listAddresses(deployment);
   }
 
   @Override

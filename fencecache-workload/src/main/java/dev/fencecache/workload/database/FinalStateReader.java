@@ -11,8 +11,8 @@ import dev.fencecache.workload.log.LogFileWriter;
 import dev.fencecache.workload.log.LogRecord;
 import dev.fencecache.workload.log.Outcome;
 import dev.fencecache.workload.log.RunClock;
-import dev.fencecache.workload.traffic.KeyFormat;
 import dev.fencecache.workload.traffic.StreamSchedule;
+import dev.fencecache.workload.traffic.Table;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -39,7 +39,7 @@ public final class FinalStateReader {
   private static final int MAX_BATCH_BYTES = 4 << 20;
 
   private final Workload workload;
-  private final KeyFormat keyFormat;
+  private final Table table;
   private final DatabaseClient database;
   private final RunClock clock;
   private final LogFileWriter log;
@@ -49,7 +49,7 @@ public final class FinalStateReader {
   public FinalStateReader(
       Workload workload, DatabaseClient database, RunClock clock, LogFileWriter log) {
     this.workload = workload;
-    this.keyFormat = new KeyFormat(workload.keyspace().keyFormat());
+    this.table = new Table(workload);
     this.database = database;
     this.clock = clock;
     this.log = log;
@@ -113,7 +113,7 @@ public final class FinalStateReader {
 
   private void readBatch(Member origin, List<Integer> ids, LogPosition floor) {
     long startMicros = clock.readMicros();
-    List<Key> keys = ids.stream().map(id -> Key.of(keyFormat.formatKey(id))).toList();
+    List<Key> keys = ids.stream().map(id -> Key.of(table.getKeyFormat().formatKey(id))).toList();
     List<@Nullable SignedAnswer> answers;
     try {
       answers = database.readKeys(origin, keys, floor, REQUEST_TIMEOUT).join().answers();
@@ -129,7 +129,7 @@ public final class FinalStateReader {
       if (signed == null) {
         pendingIds.add(ids.get(index));
       } else {
-        rows.add(LogRecord.Row.fromAnswer(ids.get(index), signed.answer()));
+        rows.add(LogRecord.Row.fromAnswer(table.getValueFormat(), ids.get(index), signed.answer()));
       }
     }
     log.appendRecord(

@@ -1,5 +1,6 @@
 package dev.fencecache.workload.format;
 
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,10 +19,16 @@ public record Fault(
     boolean wipe,
     double amount) {
 
+  /**
+   * The time after the end of a {@code host_loss} in which its clients start and get no request.
+   */
+  static final long CLIENT_START_MICROS = 10_000_000;
+
   /** The value of the {@code type} field. */
   public enum Kind {
     KILL,
     PAUSE,
+    HOST_LOSS,
     PARTITION,
     NETWORK_DELAY,
     REPLICA_LAG,
@@ -30,15 +37,43 @@ public record Fault(
     CLOCK_STEP
   }
 
-  /** Returns whether the target or the peer has {@code role}. */
+  /** Returns whether the target or the peer can select a process of {@code role}. */
   public boolean involvesRole(TargetRole role) {
-    return target.role() == role || (peer != null && peer.role() == role);
+    return streamSelectors().anyMatch(selector -> selector.listRoles().contains(role));
   }
 
+  /** Returns whether the selected processes depend on which process is the primary. */
+  public boolean dependsOnPrimary() {
+    return streamSelectors().anyMatch(Selector::dependsOnPrimary);
+  }
+
+  /** Returns whether the fault can interrupt the primary or leave it without a majority. */
   public boolean affectsPrimary() {
     return kind == Kind.PROMOTE
         || involvesRole(TargetRole.PRIMARY)
-        || involvesRole(TargetRole.PRIMARY_GROUP);
+        || streamSelectors()
+            .anyMatch(
+                selector ->
+                    selector.listRoles().contains(TargetRole.PRIMARY_GROUP)
+                        && selector.zone() != Selector.WITHOUT_PRIMARY);
+  }
+
+  /** Returns whether the fault works through signals, which any program obeys. */
+  public boolean stopsProcess() {
+    return kind == Kind.KILL || kind == Kind.PAUSE || kind == Kind.HOST_LOSS;
+  }
+
+  public boolean losesClients() {
+    return kind == Kind.HOST_LOSS && involvesRole(TargetRole.CLIENT);
+  }
+
+  /** Returns when the clients of a {@code host_loss} get requests again. */
+  public long getClientReturnMicros() {
+    return endMicros + CLIENT_START_MICROS;
+  }
+
+  boolean wipesPrimaryGroup() {
+    return wipe && (involvesRole(TargetRole.PRIMARY) || involvesRole(TargetRole.PRIMARY_GROUP));
   }
 
   public boolean overlapsInterval(long fromMicros, long toMicros) {
@@ -49,7 +84,11 @@ public record Fault(
   public String formatLabel() {
     return EnumNames.formatName(kind)
         + " "
-        + EnumNames.formatName(target.role())
-        + (peer == null ? "" : (oneWay ? " to " : " from ") + EnumNames.formatName(peer.role()));
+        + target.formatLabel()
+        + (peer == null ? "" : (oneWay ? " to " : " from ") + peer.formatLabel());
+  }
+
+  private Stream<Selector> streamSelectors() {
+    return peer == null ? Stream.of(target) : Stream.of(target, peer);
   }
 }

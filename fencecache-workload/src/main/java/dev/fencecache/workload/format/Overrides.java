@@ -14,16 +14,9 @@ public record Overrides(
   public static final Overrides NONE = new Overrides(null, null, null, null, null, null);
 
   public Overrides {
-    checkPositive("--scale", scale, WorkloadParser.MAX_SCALE);
-    checkPositive("--read-scale", readScale, WorkloadParser.MAX_SCALE);
-    checkPositive("--cache-count", cacheCount, WorkloadParser.MAX_PROCESS_COUNT);
-    checkPositive("--client-count", clientCount, WorkloadParser.MAX_PROCESS_COUNT);
-  }
-
-  private static void checkPositive(String option, @Nullable Number value, int max) {
-    if (value != null && !(value.doubleValue() > 0 && value.doubleValue() <= max)) {
-      throw new InvalidWorkloadException(
-          option + "=" + value + " must be above 0 and at most " + max);
-    }
+    FieldChecks.checkPositive("--scale", scale, WorkloadFile.MAX_SCALE);
+    FieldChecks.checkPositive("--read-scale", readScale, WorkloadFile.MAX_SCALE);
+    FieldChecks.checkPositive("--cache-count", cacheCount, WorkloadFile.MAX_PROCESS_COUNT);
+    FieldChecks.checkPositive("--client-count", clientCount, WorkloadFile.MAX_PROCESS_COUNT);
   }
 }

@@ -1,18 +1,26 @@
 package dev.fencecache.workload.format;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 
 /** A distribution of integers: a bucket by weight, then a uniform value within the bucket. */
 public final class SizeHistogram {
   /** The integers from {@code min} to {@code max} inclusive. */
-  public record Bucket(int min, int max, double weight) {}
+  public record Bucket(int min, int max, double weight) {
+    public Bucket {
+      FieldChecks.checkRange("max", max, min, Integer.MAX_VALUE);
+      FieldChecks.checkRange("weight", weight, 0, Long.MAX_VALUE);
+    }
+  }
 
-  private final List<Bucket> buckets;
+  @JsonValue private final List<Bucket> buckets;
   private final double totalWeight;
 
-  /** Requires ascending buckets, at least one of which has a positive weight. */
+  /** Call {@link #checkBounds} before using a histogram from a file. */
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public SizeHistogram(List<Bucket> buckets) {
-    this.buckets = buckets.stream().filter(bucket -> bucket.weight() > 0).toList();
+    this.buckets = List.copyOf(buckets);
     this.totalWeight = buckets.stream().mapToDouble(Bucket::weight).sum();
   }
 
@@ -34,7 +42,11 @@ public final class SizeHistogram {
   }
 
   public int getMax() {
-    return buckets.getLast().max();
+    return buckets.stream()
+        .filter(bucket -> bucket.weight() > 0)
+        .mapToInt(Bucket::max)
+        .max()
+        .orElseThrow();
   }
 
   public double computeMean() {
@@ -42,5 +54,22 @@ public final class SizeHistogram {
             .mapToDouble(bucket -> bucket.weight() * (bucket.min() + bucket.max()) / 2)
             .sum()
         / totalWeight;
+  }
+
+  /** Checks that the field {@code name} has ascending buckets from {@code min} to {@code max}. */
+  void checkBounds(String name, int min, int max) {
+    FieldChecks.checkField(totalWeight > 0, name + " must have a bucket with a weight above 0");
+    for (int index = 0; index < buckets.size(); index++) {
+      Bucket bucket = buckets.get(index);
+      Bucket previous = buckets.get(Math.max(0, index - 1));
+      FieldChecks.checkRange(name + "[" + index + "].min", bucket.min(), min, max);
+      FieldChecks.checkRange(name + "[" + index + "].max", bucket.max(), min, max);
+      FieldChecks.checkField(
+          bucket.min() >= previous.min() && bucket.max() >= previous.max(),
+          name
+              + " must be in ascending order, but bucket "
+              + index
+              + " is below the one before it");
+    }
   }
 }

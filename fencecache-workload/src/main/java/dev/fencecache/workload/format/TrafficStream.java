@@ -19,6 +19,10 @@ public record TrafficStream(
     ClientRange clients,
     @Nullable CatalogPart part,
     @Nullable WriteOptions writes) {
+  TrafficStream withTraffic(double newKeysPerSecond, @Nullable WriteOptions newWrites) {
+    return new TrafficStream(
+        name, startMicros, endMicros, newKeysPerSecond, batchSize, keys, clients, part, newWrites);
+  }
 
   /** The client indexes from {@code start} to before {@code end}. */
   public record ClientRange(int start, int end) {
@@ -34,7 +38,11 @@ public record TrafficStream(
     SEQUENTIAL
   }
 
-  /** How keys are drawn. */
+  /**
+   * How keys are drawn.
+   *
+   * @param maxKeyShare the highest probability of any one rank
+   */
   public record KeySelection(
       Distribution distribution,
       double zipfExponent,
@@ -42,7 +50,8 @@ public record TrafficStream(
       double offset,
       double driftStep,
       long driftIntervalMicros,
-      double missingShare) {}
+      double missingShare,
+      double maxKeyShare) {}
 
   /**
    * The fields that only write streams have.

@@ -1,8 +1,10 @@
 package dev.fencecache.workload.format;
 
+import dev.fencecache.workload.format.TrafficStream.WriteOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 
 /** A validated workload, with its scale and overrides applied. Times count from the run's start. */
 public record Workload(
@@ -15,6 +17,9 @@ public record Workload(
     Keyspace keyspace,
     List<Phase> phases) {
 
+  /** The time after a fault in which a restart and an election can leave no primary. */
+  private static final long ELECTION_MICROS = 5_000_000;
+
   /** Process counts and budgets. */
   public record Topology(
       int replicaCount,
@@ -23,7 +28,13 @@ public record Workload(
       int sessionCount,
       double primaryReadsPerSecond,
       double replicaReadsPerSecond,
-      double cacheMemoryRatio) {
+      double cacheMemoryRatio,
+      int zoneCount,
+      int clientsPerHost) {
+    /** Returns the zone of the process at {@code index} among those of {@code role}. */
+    public int findZone(TargetRole role, int index) {
+      return (role == TargetRole.CLIENT ? index / clientsPerHost : index) % zoneCount;
+    }
 
     /** Returns the number of sessions in the client process {@code clientIndex}. */
     public int countSessions(int clientIndex) {
@@ -31,8 +42,16 @@ public record Workload(
     }
   }
 
-  /** The table's initial rows, or the products of a {@code catalog} of six tables. */
-  public record Keyspace(int rowCount, String keyFormat, SizeHistogram valueSize, boolean catalog) {
+  /**
+   * The table's initial rows, or the products of a {@code catalog} of six tables.
+   *
+   * @param changedBytes the bytes of a value that a write changes, or 0 if it replaces all
+   */
+  public record Keyspace(
+      int rowCount, String keyFormat, SizeHistogram valueSize, boolean catalog, int changedBytes) {
+    /** The changed bytes start with the tag of their write. */
+    public static final int MIN_CHANGED_BYTES = 8;
+
     public static final String ID_PLACEHOLDER = "{id}";
   }
 
@@ -70,5 +89,71 @@ public record Workload(
       index++;
     }
     return index;
+  }
+
+  /**
+   * Returns whether {@code fault} needs a primary while another fault can keep one from existing.
+   */
+  public boolean mayLackPrimary(Fault fault) {
+    return fault.dependsOnPrimary()
+        && listFaults().stream()
+            .filter(
+                other ->
+                    other.affectsPrimary()
+                        && other.overlapsInterval(
+                            fault.startMicros() - ELECTION_MICROS, fault.endMicros()))
+            .anyMatch(other -> !other.equals(fault));
+  }
+
+  public boolean hasFault(Fault.Kind kind) {
+    return listFaults().stream().anyMatch(fault -> fault.kind() == kind);
+  }
+
+  /** Returns this workload with every write sent through the cache. */
+  public Workload withoutPlainSql() {
+    return mapStreams(
+        stream -> {
+          WriteOptions writes = stream.writes();
+          return writes == null
+              ? stream
+              : stream.withTraffic(
+                  stream.keysPerSecond(),
+                  new WriteOptions(
+                      writes.deleteShare(),
+                      0,
+                      writes.valueSize(),
+                      writes.readAfterWriteShare(),
+                      writes.readAfterWriteDelayMicros()));
+        });
+  }
+
+  /** Returns this workload's writes alone, all in plain SQL. */
+  public Workload withOnlySqlWrites() {
+    return mapStreams(
+        stream -> {
+          WriteOptions writes = stream.writes();
+          return writes == null
+              ? stream.withTraffic(0, null)
+              : stream.withTraffic(
+                  stream.keysPerSecond(),
+                  new WriteOptions(writes.deleteShare(), 1, writes.valueSize(), 0, 0));
+        });
+  }
+
+  private Workload mapStreams(UnaryOperator<TrafficStream> mapper) {
+    List<Phase> mappedPhases =
+        phases.stream()
+            .map(
+                phase ->
+                    new Phase(
+                        phase.name(),
+                        phase.startMicros(),
+                        phase.endMicros(),
+                        phase.warmup(),
+                        phase.streams().stream().map(mapper).toList(),
+                        phase.faults()))
+            .toList();
+    return new Workload(
+        name, seed, scale, deadlineMicros, timeoutMicros, topology, keyspace, mappedPhases);
   }
 }

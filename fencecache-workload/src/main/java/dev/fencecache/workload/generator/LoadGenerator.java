@@ -7,6 +7,7 @@ import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.log.Outcome;
 import dev.fencecache.workload.log.RunTime;
 import dev.fencecache.workload.log.SharedRing;
+import dev.fencecache.workload.traffic.Handover;
 import dev.fencecache.workload.traffic.Request;
 import dev.fencecache.workload.traffic.StreamSchedule;
 import dev.fencecache.workload.traffic.Table;
@@ -16,8 +17,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
 /** Sends one client's schedule in an open loop: no request waits for an earlier one. */
@@ -28,6 +33,9 @@ public final class LoadGenerator {
   public static final String ON_TIME_READS_METRIC = "generator_on_time_reads_total";
   public static final String WRITES_METRIC = "generator_writes_total";
   public static final String ERRORS_METRIC = "generator_errors_total";
+
+  /** The bytes of the values that reads returned. */
+  public static final String VALUE_BYTES_METRIC = "generator_value_bytes_total";
 
   /** An estimate of the sending thread's CPU time inside the client, from a sample of calls. */
   public static final String CALL_CPU_METRIC = "generator_call_cpu_nanos_total";
@@ -53,6 +61,10 @@ public final class LoadGenerator {
   private final Counter callCpuCounter;
   private final PriorityQueue<StreamSchedule> schedules =
       new PriorityQueue<>(Comparator.comparingLong(StreamSchedule::getNextMicros));
+  private final Queue<StreamSchedule> adoptedSchedules = new ConcurrentLinkedQueue<>();
+  private final List<Handover> ownHandovers = new CopyOnWriteArrayList<>();
+  private volatile long latestSentMicros = Long.MIN_VALUE;
+  private long scheduleStartMicros;
   private long callCount;
 
   public LoadGenerator(
@@ -76,12 +88,13 @@ public final class LoadGenerator {
   }
 
   /**
-   * Prepares the schedule and returns the time from which it is sent: the start of the run, or the
-   * present for a restarted client.
+   * Prepares the schedule and returns the time from which it is sent.
+   *
+   * @param startMicros empty for the present
    */
-  public long prepareSchedule(boolean restarted) {
+  public long prepareSchedule(OptionalLong startMicros) {
     var streamSchedules = new ArrayList<StreamSchedule>();
-    long firstMicros = restarted ? clock.readMicros() : 0;
+    long firstMicros = startMicros.orElseGet(clock::readMicros);
     for (int index = 0; index < streams.size(); index++) {
       if (streams.get(index).endMicros() > firstMicros) {
         var schedule = new StreamSchedule(workload, table, streams.get(index), index, clientIndex);
@@ -90,17 +103,41 @@ public final class LoadGenerator {
       }
     }
     // Skipping through a long phase takes time, which is part of the restart.
-    firstMicros = restarted ? clock.readMicros() : 0;
+    firstMicros = startMicros.orElseGet(clock::readMicros);
     for (StreamSchedule schedule : streamSchedules) {
       schedule.skipUntil(firstMicros);
       enqueueSchedule(schedule);
     }
+    scheduleStartMicros = firstMicros;
     return firstMicros;
+  }
+
+  /**
+   * Stops sending this client's requests during {@code handover} if it is lost, or else adopts its
+   * share of the lost clients' requests. Any thread may call it.
+   */
+  public void addHandover(Handover handover) {
+    if (handover.lostIndexes().contains(clientIndex)) {
+      ownHandovers.add(handover);
+      if (handover.containsTime(latestSentMicros)) {
+        throw new IllegalStateException(
+            "client_index=" + clientIndex + " has already sent requests of " + handover);
+      }
+    }
+    for (int index = 0; index < streams.size(); index++) {
+      adoptedSchedules.addAll(
+          StreamSchedule.listAdoptedSchedules(workload, table, index, clientIndex, handover));
+    }
   }
 
   /** Returns when the run has ended and every request has a result or has timed out. */
   public void sendRequests() {
     while (true) {
+      while (!adoptedSchedules.isEmpty()) {
+        StreamSchedule adopted = adoptedSchedules.remove();
+        adopted.skipUntil(scheduleStartMicros);
+        enqueueSchedule(adopted);
+      }
       long wakeMicros = clock.readMicros();
       while (!schedules.isEmpty() && schedules.element().getNextMicros() <= wakeMicros) {
         sendNextRequest(schedules.remove());
@@ -119,9 +156,9 @@ public final class LoadGenerator {
   }
 
   private void sendNextRequest(StreamSchedule schedule) {
-    // A paused client does not send the requests of its pause afterwards.
-    if (schedule.skipUntil(ring.getResumeMicros()) == 0) {
+    if (schedule.skipUntil(findResumeMicros(schedule.getNextMicros())) == 0) {
       Request request = schedule.takeRequest();
+      latestSentMicros = request.scheduledMicros();
       boolean sampled = ++callCount % CALLS_PER_CPU_SAMPLE == 0;
       long startCpuNanos = sampled ? THREADS.getCurrentThreadCpuTime() : 0;
       sendRequest(request, clock.readMicros());
@@ -131,6 +168,16 @@ public final class LoadGenerator {
       }
     }
     enqueueSchedule(schedule);
+  }
+
+  /** A client does not send the requests of its pause or of its handover afterwards. */
+  private long findResumeMicros(long scheduledMicros) {
+    for (Handover handover : ownHandovers) {
+      if (handover.containsTime(scheduledMicros)) {
+        return handover.endMicros();
+      }
+    }
+    return ring.getResumeMicros();
   }
 
   private void enqueueSchedule(StreamSchedule schedule) {
@@ -148,16 +195,32 @@ public final class LoadGenerator {
     switch (request) {
       case Request.Read read -> client.readKeys(read, pending);
       case Request.Commit commit ->
-          (commit.plainSql() ? sqlWriter : client)
-              .commitTransaction(
-                  commit,
-                  (outcome, rows) -> {
-                    long endMicros = pending.finishRequest(outcome, rows);
-                    if (outcome == Outcome.OK && !commit.plainSql()) {
-                      scheduleReadsAfterWrite(commit, endMicros);
-                    }
-                  });
+          sendCommit(
+              commit,
+              (outcome, rows) -> {
+                long endMicros = pending.finishRequest(outcome, rows);
+                if (outcome == Outcome.OK) {
+                  scheduleReadsAfterWrite(commit, endMicros);
+                }
+              });
     }
+  }
+
+  private void sendCommit(Request.Commit commit, ResultHandler handler) {
+    if (!commit.plainSql()) {
+      client.commitTransaction(commit, handler);
+      return;
+    }
+    sqlWriter.commitTransaction(
+        commit,
+        (outcome, rows) -> {
+          if (outcome == Outcome.OK && commit.isInSession()) {
+            client.observeSqlCommits(
+                commit.sessionIndex(), (observation, _) -> handler.onResult(observation, rows));
+          } else {
+            handler.onResult(outcome, rows);
+          }
+        });
   }
 
   private void scheduleReadsAfterWrite(Request.Commit commit, long acknowledgedMicros) {

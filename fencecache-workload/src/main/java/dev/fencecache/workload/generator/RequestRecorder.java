@@ -9,6 +9,7 @@ import dev.fencecache.workload.log.Outcome;
 import dev.fencecache.workload.log.RunTime;
 import dev.fencecache.workload.log.SharedRing;
 import dev.fencecache.workload.traffic.Request;
+import dev.fencecache.workload.traffic.Values;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -24,6 +25,7 @@ final class RequestRecorder {
   private final Counter onTimeReadCounter;
   private final Counter writeCounter;
   private final Counter errorCounter;
+  private final Counter valueByteCounter;
 
   RequestRecorder(Workload workload, RunTime clock, SharedRing ring, Metrics metrics) {
     this.workload = workload;
@@ -33,6 +35,7 @@ final class RequestRecorder {
     onTimeReadCounter = metrics.getCounter(LoadGenerator.ON_TIME_READS_METRIC);
     writeCounter = metrics.getCounter(LoadGenerator.WRITES_METRIC);
     errorCounter = metrics.getCounter(LoadGenerator.ERRORS_METRIC);
+    valueByteCounter = metrics.getCounter(LoadGenerator.VALUE_BYTES_METRIC);
     ring.publishRecord(encoder.encodeRecord(new LogRecord.ClientStart()));
   }
 
@@ -73,19 +76,26 @@ final class RequestRecorder {
     boolean write = request instanceof Request.Commit;
     // A result that follows the timeout is checked, but its request has been scored already.
     int streamIndex = pending.logged ? LogRecord.NO_STREAM : request.streamIndex();
-    boolean plainSql = request instanceof Request.Commit commit && commit.plainSql();
+    // A session is bound by a write in plain SQL only once it has observed that write.
+    boolean outsideSession =
+        request instanceof Request.Commit commit
+            && commit.plainSql()
+            && !(commit.isInSession() && outcome == Outcome.OK);
     ring.publishRecord(
         encoder.encodeRecord(
             new LogRecord.Operation(
                 write,
                 outcome,
                 streamIndex,
-                plainSql ? LogRecord.NO_SESSION : request.sessionIndex(),
+                outsideSession ? LogRecord.NO_SESSION : request.sessionIndex(),
                 request.scheduledMicros(),
                 pending.startMicros,
                 endMicros,
                 request.getKeyCount(),
                 rows)));
+    for (int index = 0; !write && index < rows.size(); index++) {
+      valueByteCounter.add(Values.getLength(Math.max(0, rows.get(index).valueHash())));
+    }
     if (!pending.logged) {
       pending.logged = true;
       (write ? writeCounter : readCounter).increment();

@@ -1,13 +1,15 @@
 package dev.fencecache.workload.log;
 
+import dev.fencecache.workload.traffic.Handover;
 import java.util.List;
 
 /** What one machine's share of the fault schedule really did. */
 public record FaultLog(
     List<AppliedFault> faults,
     List<ClientOutage> clientOutages,
-    List<EndedHistory> endedHistories) {
-  public static final FaultLog EMPTY = new FaultLog(List.of(), List.of(), List.of());
+    List<EndedHistory> endedHistories,
+    List<Handover> handovers) {
+  public static final FaultLog EMPTY = new FaultLog(List.of(), List.of(), List.of(), List.of());
 
   /**
    * The processes that the fault at {@code faultIndex} of {@code Workload.listFaults()} selected.

@@ -2,7 +2,7 @@ package dev.fencecache.workload.log;
 
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.workload.traffic.Request;
-import dev.fencecache.workload.traffic.Values;
+import dev.fencecache.workload.traffic.ValueFormat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,11 +42,11 @@ public sealed interface LogRecord {
 
   /** One key of an {@link Operation}. */
   record Row(int id, long valueHash, long historyId, long version) {
-    public static Row fromAnswer(int id, Answer answer) {
+    public static Row fromAnswer(ValueFormat format, int id, Answer answer) {
       byte[] value = answer.value();
       return new Row(
           id,
-          Values.computeValueHash(id, value == null ? null : ByteBuffer.wrap(value)),
+          format.computeValueHash(id, value == null ? null : ByteBuffer.wrap(value)),
           answer.historyId(),
           answer.version());
     }

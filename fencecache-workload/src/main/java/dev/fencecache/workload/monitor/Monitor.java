@@ -9,6 +9,7 @@ import dev.fencecache.workload.process.ProcessSupervisor;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Samples the processes of this machine once a second. */
 public final class Monitor {
@@ -20,13 +21,16 @@ public final class Monitor {
   private final Workload workload;
   private final RunClock clock;
   private final MachineCounters machine;
+  private final @Nullable ZoneTraffic zoneTraffic;
   private final List<ProcessTracker> trackers;
 
   public Monitor(
       Workload workload,
       List<ProcessSupervisor> supervisors,
       MachineCounters machine,
+      @Nullable ZoneTraffic zoneTraffic,
       RunClock clock) {
+    this.zoneTraffic = zoneTraffic;
     this.machine = machine;
     this.workload = workload;
     this.clock = clock;
@@ -39,6 +43,7 @@ public final class Monitor {
     var statistics = ResourceStatistics.createEmpty(workload);
     requestSamples(0);
     trackers.forEach(ProcessTracker::recordInitialSample);
+    recordZoneTraffic(ValueTable.createEmpty());
     Map<String, Long> machineCounters = machine.readCounters();
     for (int index = 0; index < statistics.seconds().size(); index++) {
       requestSamples(Math.min(workload.getEndMicros(), (index + 1) * 1_000_000L));
@@ -59,6 +64,7 @@ public final class Monitor {
                     Double::sum);
                 machineCounters.put(name, value);
               });
+      recordZoneTraffic(increases);
       phase.counters().mergeAll(increases, Double::sum);
       ResourceStatistics.Second second = statistics.seconds().get(index);
       for (LagKind kind : LagKind.values()) {
@@ -76,6 +82,15 @@ public final class Monitor {
   /** Returns what the samples so far show that an operator must look into. */
   public List<String> listWarnings() {
     return trackers.stream().flatMap(tracker -> tracker.findWarning().stream()).toList();
+  }
+
+  private void recordZoneTraffic(ValueTable increases) {
+    if (zoneTraffic != null) {
+      zoneTraffic.recordIncreases(
+          TcpSockets.listSockets(),
+          trackers.stream().flatMap(tracker -> tracker.findSocketOwner().stream()).toList(),
+          increases);
+    }
   }
 
   private void requestSamples(long endMicros) {

@@ -96,6 +96,14 @@ final class ProcessTracker {
     }
   }
 
+  /** Returns the process with the pid of its last sample. */
+  Optional<ZoneTraffic.Owner> findSocketOwner() {
+    return Optional.ofNullable(previous)
+        .map(
+            last ->
+                new ZoneTraffic.Owner(last.sample().pid(), supervisor.getProcess().getId(), role));
+  }
+
   /** Returns the position that a replica or a cache node's stream had in the recorded sample. */
   Optional<PositionSample> findPosition() {
     if (previous == null

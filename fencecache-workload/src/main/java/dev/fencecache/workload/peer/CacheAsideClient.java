@@ -21,7 +21,7 @@ import dev.fencecache.workload.log.Outcome;
 import dev.fencecache.workload.peer.CacheProtocol.Lookup;
 import dev.fencecache.workload.traffic.KeyFormat;
 import dev.fencecache.workload.traffic.Request;
-import dev.fencecache.workload.traffic.Values;
+import dev.fencecache.workload.traffic.ValueFormat;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,6 +50,7 @@ final class CacheAsideClient implements SystemClient {
   private final DatabaseClient database;
   private final List<Member> replicas;
   private final KeyFormat keyFormat;
+  private final ValueFormat valueFormat;
   private final Duration timeout;
   private final SlotAssignment assignment;
   private final CacheServers servers;
@@ -70,6 +71,7 @@ final class CacheAsideClient implements SystemClient {
     this.replicas = database.getReplicas();
     this.servers = servers;
     this.keyFormat = new KeyFormat(workload.keyspace().keyFormat());
+    this.valueFormat = ValueFormat.selectFormat(workload.keyspace());
     this.timeout = workload.getTimeout();
     this.assignment = new SlotAssignment(new Membership(0, cacheServers, 1, List.of()));
     localHitCounter = runtime.getMetrics().getCounter("reads_total", "result", "near_hit");
@@ -103,7 +105,7 @@ final class CacheAsideClient implements SystemClient {
                 row ->
                     new Write(
                         Key.of(keyFormat.formatKey(row.id())),
-                        row.createValue(),
+                        row.createValue(valueFormat),
                         Write.ANY_VERSION))
             .toList();
     var _ =
@@ -208,13 +210,13 @@ final class CacheAsideClient implements SystemClient {
         .array();
   }
 
-  private static Row decodeEntry(int id, byte[] entry) {
+  private Row decodeEntry(int id, byte[] entry) {
     ByteBuffer buffer = ByteBuffer.wrap(entry);
     long historyId = buffer.getLong();
     long version = buffer.getLong();
     return new Row(
         id,
-        Values.computeValueHash(id, version == Answer.NO_VERSION ? null : buffer),
+        valueFormat.computeValueHash(id, version == Answer.NO_VERSION ? null : buffer),
         historyId,
         version);
   }

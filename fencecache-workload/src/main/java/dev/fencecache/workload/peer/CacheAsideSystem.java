@@ -53,8 +53,8 @@ public final class CacheAsideSystem implements SystemUnderTest {
       throw new InvalidWorkloadException("a catalog requires --system fencecache");
     }
     for (Fault fault : workload.listFaults()) {
-      boolean signal = fault.kind() == Fault.Kind.KILL || fault.kind() == Fault.Kind.PAUSE;
-      if ((!signal && fault.involvesRole(TargetRole.CACHE))
+
+      if ((!fault.stopsProcess() && fault.involvesRole(TargetRole.CACHE))
           || (fault.kind() == Fault.Kind.NETWORK_DELAY && fault.involvesRole(TargetRole.CLIENT))) {
         throw new InvalidWorkloadException(
             "the fault '"
@@ -128,7 +128,7 @@ public final class CacheAsideSystem implements SystemUnderTest {
             + CONNECTION_OVERHEAD_BYTES * workload.topology().clientCount();
     ProcessBuilder command =
         switch (kind) {
-          case ECHO -> EchoServer.createCommand(deployment, address);
+          case ECHO -> EchoServer.createCommand(workload, deployment, address);
           case VALKEY_LETTUCE, VALKEY_TRACKING ->
               LettuceServers.createServerCommand(deployment, address, memoryBytes);
           case MEMCACHED_LEASES ->

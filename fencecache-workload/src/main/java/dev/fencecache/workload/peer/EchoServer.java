@@ -7,7 +7,8 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.Secrets;
 import dev.fencecache.launcher.process.JavaCommand;
-import dev.fencecache.workload.plan.RunPlan;
+import dev.fencecache.server.admin.Json;
+import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.traffic.Table;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -39,7 +40,8 @@ public final class EchoServer extends SimpleChannelInboundHandler<ByteBuf> {
     this.table = table;
   }
 
-  static ProcessBuilder createCommand(Deployment deployment, ServerAddress server) {
+  static ProcessBuilder createCommand(
+      Workload workload, Deployment deployment, ServerAddress server) {
     return JavaCommand.create(
         List.of(
             "-XX:+UseSerialGC",
@@ -48,7 +50,11 @@ public final class EchoServer extends SimpleChannelInboundHandler<ByteBuf> {
             "-XX:-UsePerfData",
             "-Dio.netty.leakDetection.level=disabled"),
         EchoServer.class,
-        List.of(deployment.configFile().toString(), server.id()));
+        List.of(
+            deployment.configFile().toString(),
+            server.id(),
+            new String(Json.formatCompact(workload.keyspace()), UTF_8),
+            Long.toString(workload.seed())));
   }
 
   public static void main(String[] arguments) throws IOException {
@@ -60,7 +66,8 @@ public final class EchoServer extends SimpleChannelInboundHandler<ByteBuf> {
             .orElseThrow();
     var table =
         new Table(
-            RunPlan.readFrom(deployment.configFile().resolveSibling("")).options().parseWorkload());
+            Json.parse(arguments[2].getBytes(UTF_8), Workload.Keyspace.class),
+            Long.parseLong(arguments[3]));
     Secrets secrets = deployment.secrets();
     SslContext tls =
         deployment.config().tls()

@@ -7,6 +7,7 @@ import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.launcher.process.Signals;
+import dev.fencecache.postgres.local.Programs;
 import dev.fencecache.server.admin.NodeStatus;
 import dev.fencecache.workload.process.ManagedProcess;
 import java.io.IOException;
@@ -59,7 +60,7 @@ public final class PeerServer implements ManagedProcess {
 
   @Override
   public void killProcess(boolean wipe) {
-    process.destroyForcibly().onExit().join();
+    Programs.waitForExit(process.destroyForcibly());
   }
 
   @Override

@@ -39,7 +39,7 @@ public record RunPlan(RunOptions options, long tableBytes, MemoryBudget memory) 
     long tableBytes = new Table(workload).computeByteCount();
     long cacheBytes = (long) (tableBytes * workload.topology().cacheMemoryRatio());
     return new RunPlan(
-        options, tableBytes, options.system().createSystem().divideMemory(workload, cacheBytes));
+        options, tableBytes, options.createSystem().divideMemory(workload, cacheBytes));
   }
 
   public static RunPlan readFrom(Path dataDirectory) throws IOException {
@@ -71,8 +71,7 @@ public record RunPlan(RunOptions options, long tableBytes, MemoryBudget memory) 
    * configuration.
    */
   public ClusterConfig prepareDirectory(Path dataDirectory) {
-    if (options.parseWorkload().listFaults().stream()
-        .anyMatch(fault -> fault.kind() == Fault.Kind.PROMOTE)) {
+    if (options.parseWorkload().hasFault(Fault.Kind.PROMOTE)) {
       throw new InvalidWorkloadException("a fault of type promote runs only on one machine");
     }
     Deployment original = Deployment.load(new ClusterDirectory(dataDirectory).getConfigFile());
@@ -90,7 +89,6 @@ public record RunPlan(RunOptions options, long tableBytes, MemoryBudget memory) 
             .planRemoteServers(new Deployment(original.configFile(), config, original.secrets()));
     config =
         options
-            .system()
             .createSystem()
             .planRemoteServers(new Deployment(original.configFile(), config, original.secrets()));
     Deployment.save(original.configFile(), config);

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -56,6 +57,15 @@ final class CatalogSchema implements WorkloadSchema {
       INSERT INTO image VALUES (?, ?, ?, currval('revision'))
       ON CONFLICT (product_id, position) DO UPDATE SET url = excluded.url, revision = excluded.revision
       """;
+
+  private final boolean installed;
+
+  CatalogSchema(boolean installed) {
+    this.installed = installed;
+  }
+
+  /** The statements of one index. */
+  private record Edit(String statements, List<Object> parameters) {}
 
   @Override
   public void createTables(Connection connection, Table rows) throws SQLException {
@@ -128,18 +138,30 @@ final class CatalogSchema implements WorkloadSchema {
                 0,
                 "url",
                 formatInitialText(rows, product, Catalog.FIRST_IMAGE)));
-    new Installer(connection).installViews(ViewFile.parseViews(readResource("catalog-views.json")));
+    if (installed) {
+      new Installer(connection)
+          .installViews(ViewFile.parseViews(readResource("catalog-views.json")));
+    }
     Sql.runStatements(connection, "VACUUM ANALYZE");
   }
 
   @Override
-  public List<LogRecord.Row> writeRows(Connection connection, Request.Commit commit)
+  public List<LogRecord.Row> commitRows(Connection connection, Request.Commit commit)
       throws SQLException {
-    var revisionsByIndex = new HashMap<Integer, Long>();
+    var editsByIndex = new TreeMap<Integer, Edit>();
     for (Request.RowWrite write : commit.rows()) {
-      if (!revisionsByIndex.containsKey(Catalog.getIndex(write.id()))) {
-        revisionsByIndex.put(Catalog.getIndex(write.id()), writeRow(connection, write));
-      }
+      editsByIndex.computeIfAbsent(Catalog.getIndex(write.id()), _ -> planEdit(write));
+    }
+    var revisionsByIndex = new HashMap<Integer, Long>();
+    for (var entry : editsByIndex.entrySet()) {
+      String statements =
+          (entry.getKey().equals(editsByIndex.firstKey()) ? "BEGIN;" : "")
+              + entry.getValue().statements()
+              + (entry.getKey().equals(editsByIndex.lastKey()) ? ";COMMIT" : "");
+      revisionsByIndex.put(
+          entry.getKey(),
+          Sql.queryRow(connection, statements, entry.getValue().parameters().toArray())
+              .getLong("revision"));
     }
     return LogRecord.Row.fromReceipt(
         commit,
@@ -149,15 +171,13 @@ final class CatalogSchema implements WorkloadSchema {
                 revisionsByIndex.get(Catalog.getIndex(commit.rows().get(index).id()))));
   }
 
-  /** Returns the write's revision. */
-  private static long writeRow(Connection connection, Request.RowWrite write) throws SQLException {
+  private static Edit planEdit(Request.RowWrite write) {
     int index = Catalog.getIndex(write.id());
     int offset = Catalog.getOffset(write.id());
     int position =
         offset < Catalog.FIRST_IMAGE ? offset - Catalog.PAGE : offset - Catalog.FIRST_IMAGE;
     if (write.valueHash() == Values.ABSENT) {
-      return runEdit(
-          connection,
+      return createEdit(
           index,
           "DELETE FROM " + findTableName(offset) + " WHERE product_id = ? AND position = ?",
           index,
@@ -166,10 +186,9 @@ final class CatalogSchema implements WorkloadSchema {
     String text = Catalog.formatText(write.id(), write.valueHash());
     int number = Catalog.computeNumber(index, write.valueHash());
     return switch (offset) {
-      case Catalog.PAGE -> runEdit(connection, index, EDIT_PAGE, text, index, number, index);
+      case Catalog.PAGE -> createEdit(index, EDIT_PAGE, text, index, number, index);
       case Catalog.PLACEMENT ->
-          runEdit(
-              connection,
+          createEdit(
               index,
               MOVE_PRODUCT,
               text,
@@ -177,10 +196,9 @@ final class CatalogSchema implements WorkloadSchema {
               Catalog.findCategory(index, write.valueHash()),
               index);
       case Catalog.FIRST_SLUG, Catalog.FIRST_SLUG + 1 ->
-          runEdit(connection, index, RENAME_SLUG, Catalog.formatSlug(write.id()), text, index);
+          createEdit(index, RENAME_SLUG, Catalog.formatSlug(write.id()), text, index);
       case Catalog.LABEL, Catalog.SELLER, Catalog.CATEGORY ->
-          runEdit(
-              connection,
+          createEdit(
               index,
               "UPDATE "
                   + findTableName(offset)
@@ -188,19 +206,15 @@ final class CatalogSchema implements WorkloadSchema {
               text,
               index);
       case Catalog.FIRST_IMAGE, Catalog.FIRST_IMAGE + 1 ->
-          runEdit(connection, index, UPSERT_IMAGE, index, position, text);
-      default -> runEdit(connection, index, UPSERT_VARIANT, index, position, text, number);
+          createEdit(index, UPSERT_IMAGE, index, position, text);
+      default -> createEdit(index, UPSERT_VARIANT, index, position, text, number);
     };
   }
 
-  private static long runEdit(
-      Connection connection, int index, String statements, Object... parameters)
-      throws SQLException {
-    return Sql.queryRow(
-            connection,
-            REVISION_QUERY + statements,
-            Stream.concat(Stream.of(index), Stream.of(parameters)).toArray())
-        .getLong("revision");
+  private static Edit createEdit(int index, String statements, Object... parameters) {
+    return new Edit(
+        REVISION_QUERY + statements,
+        Stream.concat(Stream.of(index), Stream.of(parameters)).toList());
   }
 
   private static String findTableName(int offset) {

@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /**
  * One machine's PostgreSQL servers in a run on many machines: one beside each origin, with the
@@ -65,8 +66,8 @@ public final class MachineServers implements DatabaseServers {
               nodeId,
               LocalServer.createStandby(
                   OwnedProcesses::start,
-                  findAddress(originIds.getFirst()),
-                  findAddress(nodeId).getPort(),
+                  findAddress(deployment, originIds.getFirst()),
+                  findAddress(deployment, nodeId).getPort(),
                   deployment.secrets().readSecret(PASSWORD_SECRET),
                   "standby_" + originIds.indexOf(nodeId)));
         }
@@ -129,7 +130,13 @@ public final class MachineServers implements DatabaseServers {
     return lastPort + 1 + PostgresConfig.listOriginIds(config).indexOf(originId);
   }
 
-  private InetSocketAddress findAddress(String originId) {
+  /** Returns the address of each server of a run, by the id of its origin. */
+  public static Map<String, InetSocketAddress> listAddresses(Deployment deployment) {
+    return PostgresConfig.listOriginIds(deployment.config()).stream()
+        .collect(Collectors.toMap(id -> id, id -> findAddress(deployment, id)));
+  }
+
+  private static InetSocketAddress findAddress(Deployment deployment, String originId) {
     URI uri =
         URI.create(
             URI.create(PostgresConfig.readUrl(deployment.secrets(), originId))
@@ -143,13 +150,13 @@ public final class MachineServers implements DatabaseServers {
     LocalServer server =
         LocalServer.createPrimary(
             OwnedProcesses::start,
-            findAddress(originIds.getFirst()).getPort(),
-            ServerGroup.createSettings(
-                originIds.size(), SqlWriter.CONNECTION_COUNT * workload.topology().clientCount()),
-            deployment.secrets().readSecret(PASSWORD_SECRET));
+            findAddress(deployment, originIds.getFirst()).getPort(),
+            ServerGroup.createSettings(originIds.size(), SqlWriter.countAllConnections(workload)),
+            deployment.secrets().readSecret(PASSWORD_SECRET),
+            ServerGroup.WAL_SEGMENT_MEBIBYTES);
     startServer(originIds.getFirst(), server);
     try (Connection connection = server.openConnection()) {
-      WorkloadSchema.selectSchema(workload).createTables(connection, new Table(workload));
+      WorkloadSchema.selectSchema(workload, true).createTables(connection, new Table(workload));
       Sql.runStatements(
           connection, "CREATE TABLE barrier (id text PRIMARY KEY, value bytea NOT NULL)");
       WorkloadTable.installTable(connection, "barrier", BARRIER_KEY_PREFIX);

@@ -199,6 +199,10 @@ final class PostgresNode implements ManagedProcess {
   private void setServerPaused(boolean paused) {
     if (paused != isPaused) {
       isPaused = paused;
+      if (paused) {
+        // A running postmaster could start a process that the list below lacks.
+        server.listProcesses().stream().limit(1).forEach(Signals::pauseProcess);
+      }
       server.listProcesses().forEach(paused ? Signals::pauseProcess : Signals::resumeProcess);
     }
   }

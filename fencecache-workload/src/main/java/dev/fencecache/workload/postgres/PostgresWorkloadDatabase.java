@@ -21,10 +21,12 @@ import org.jspecify.annotations.Nullable;
 /** Runs a workload on a real PostgreSQL primary and one standby per replica. */
 public final class PostgresWorkloadDatabase implements WorkloadDatabase {
   private final Workload workload;
+  private final boolean installed;
   private final ServerGroup group;
   private @Nullable Deployment deployment;
 
-  public PostgresWorkloadDatabase(Workload workload) {
+  public PostgresWorkloadDatabase(Workload workload, boolean installed) {
+    this.installed = installed;
     this.workload = workload;
     this.group = new ServerGroup(workload.topology().replicaCount());
   }
@@ -33,10 +35,10 @@ public final class PostgresWorkloadDatabase implements WorkloadDatabase {
   public LocalCluster createCluster(
       Path dataDirectory, Topology topology, ClusterConfig.Builder settings) {
     try {
-      LocalServer primary =
-          group.startPrimary(SqlWriter.CONNECTION_COUNT * workload.topology().clientCount());
+      LocalServer primary = group.startPrimary(SqlWriter.countAllConnections(workload));
       try (Connection connection = primary.openConnection()) {
-        WorkloadSchema.selectSchema(workload).createTables(connection, new Table(workload));
+        WorkloadSchema.selectSchema(workload, installed)
+            .createTables(connection, new Table(workload));
       }
       group.startStandbys();
       LocalCluster cluster = group.createCluster(dataDirectory, topology, settings);

@@ -14,13 +14,21 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A local PostgreSQL primary and its asynchronous standbys, which end with this process. */
 public final class ServerGroup implements AutoCloseable {
+  /** PostgreSQL's default. */
+  static final int WAL_SEGMENT_MEBIBYTES = 16;
+
   private static final List<String> SETTINGS =
       List.of(
           "shared_buffers = 1GB",
+          "fsync = on",
+          "full_page_writes = on",
+          // Keeps the segments of the initial load for reuse; commits wait while one is created.
+          "min_wal_size = 2GB",
           "max_wal_size = 2GB",
           "max_slot_wal_keep_size = 8GB",
           "hot_standby_feedback = on",
@@ -64,7 +72,9 @@ public final class ServerGroup implements AutoCloseable {
         LocalServer.createPrimary(
             OwnedProcesses::start,
             ports.getPorts().getFirst(),
-            createSettings(ports.getPorts().size(), extraConnectionCount)));
+            createSettings(ports.getPorts().size(), extraConnectionCount),
+            UUID.randomUUID().toString(),
+            WAL_SEGMENT_MEBIBYTES));
     servers.getFirst().start();
     return servers.getFirst();
   }

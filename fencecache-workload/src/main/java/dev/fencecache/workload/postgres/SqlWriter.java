@@ -3,6 +3,7 @@ package dev.fencecache.workload.postgres;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.Secrets;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
+import dev.fencecache.workload.format.Fault;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.generator.ResultHandler;
 import dev.fencecache.workload.generator.TransactionWriter;
@@ -13,32 +14,59 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Writes rows in plain SQL, as a program that does not know about the cache would. Thread-safe. */
 public final class SqlWriter implements TransactionWriter {
-  static final int CONNECTION_COUNT = 4;
+  private static final int TOTAL_CONNECTION_COUNT = 128;
+  private static final int MIN_CLIENT_CONNECTION_COUNT = 4;
+  private static final int MAX_CLIENT_CONNECTION_COUNT = 32;
 
   /** Stands for the address that a failover manager moves to the new primary. */
   private static final String URL_SECRET = "sql-writer.url";
 
   private final WorkloadSchema schema;
-  private final Secrets secrets;
+  private final Supplier<String> urlSource;
   private final Duration timeout;
-  private final Queue<Session> idleSessions = new ConcurrentLinkedQueue<>();
-  private final ExecutorService threads =
-      Executors.newFixedThreadPool(
-          CONNECTION_COUNT, Thread.ofPlatform().daemon().name("sql-writer-", 1).factory());
+  private final RowScheduler scheduler;
 
-  private record Session(String url, Connection connection) {}
+  @SuppressWarnings("ThreadLocalUsage") // The threads belong to this writer.
+  private final ThreadLocal<@Nullable Session> sessions = new ThreadLocal<>();
 
-  public SqlWriter(Workload workload, Deployment deployment) {
-    this.schema = WorkloadSchema.selectSchema(workload);
-    this.secrets = deployment.secrets();
-    this.timeout = workload.getTimeout();
+  // Rises when a connection is lost. The others are then opened anew, or each would fail one write.
+  private final AtomicInteger generation = new AtomicInteger();
+
+  private record Session(String url, int generation, Connection connection) {}
+
+  /** Unless fencecache is {@code installed}, receipts have no versions. */
+  public SqlWriter(Workload workload, Deployment deployment, boolean installed) {
+    schema = WorkloadSchema.selectSchema(workload, installed);
+    String firstUrl = readPrimaryUrl(deployment.secrets());
+    urlSource =
+        workload.hasFault(Fault.Kind.PROMOTE)
+            ? () -> readPrimaryUrl(deployment.secrets())
+            : () -> firstUrl;
+    timeout = workload.getTimeout();
+    scheduler =
+        new RowScheduler(
+            Executors.newFixedThreadPool(
+                countClientConnections(workload),
+                Thread.ofPlatform().daemon().name("sql-writer-", 1).factory()));
+  }
+
+  /** Returns the number of connections that the writers of all clients open. */
+  static int countAllConnections(Workload workload) {
+    return countClientConnections(workload) * workload.topology().clientCount();
+  }
+
+  private static int countClientConnections(Workload workload) {
+    return Math.clamp(
+        Math.ceilDiv(TOTAL_CONNECTION_COUNT, workload.topology().clientCount()),
+        MIN_CLIENT_CONNECTION_COUNT,
+        MAX_CLIENT_CONNECTION_COUNT);
   }
 
   /** Makes the writers of every process use {@code url} from their next transaction on. */
@@ -53,7 +81,8 @@ public final class SqlWriter implements TransactionWriter {
   @Override
   public void commitTransaction(Request.Commit commit, ResultHandler handler) {
     long startNanos = System.nanoTime();
-    threads.execute(
+    scheduler.scheduleTask(
+        commit.rows().stream().map(Request.RowWrite::id).toList(),
         () -> {
           if (System.nanoTime() - startNanos > timeout.toNanos()) {
             handler.onResult(Outcome.TIMEOUT, List.of());
@@ -68,24 +97,35 @@ public final class SqlWriter implements TransactionWriter {
   }
 
   private List<LogRecord.Row> runInSession(Request.Commit commit) throws SQLException {
-    String url = readPrimaryUrl(secrets);
-    Session session = idleSessions.poll();
-    if (session != null && !session.url.equals(url)) {
-      session.connection.close();
-      session = null;
-    }
-    if (session == null) {
-      session = new Session(url, new JdbcUrl(url).openConnection(timeout.plusSeconds(1)));
-    }
+    Session session = openSession();
     try {
-      session.connection.setAutoCommit(false);
-      List<LogRecord.Row> rows = schema.writeRows(session.connection, commit);
-      session.connection.commit();
-      idleSessions.add(session);
-      return rows;
+      return schema.commitRows(session.connection, commit);
     } catch (SQLException e) {
+      if (session.connection.isClosed()) {
+        generation.compareAndSet(session.generation, session.generation + 1);
+      }
+      sessions.remove();
       session.connection.close();
       throw e;
     }
+  }
+
+  /** Returns the calling thread's session, which it replaces if it is outdated. */
+  private Session openSession() throws SQLException {
+    String url = urlSource.get();
+    int currentGeneration = generation.get();
+    Session session = sessions.get();
+    if (session != null) {
+      if (session.url.equals(url) && session.generation == currentGeneration) {
+        return session;
+      }
+      sessions.remove();
+      session.connection.close();
+    }
+    session =
+        new Session(
+            url, currentGeneration, new JdbcUrl(url).openConnection(timeout.plusSeconds(1)));
+    sessions.set(session);
+    return session;
   }
 }

@@ -10,13 +10,19 @@ import java.util.List;
 
 /** The SQL tables of a workload's keyspace. Thread-safe. */
 interface WorkloadSchema {
-  static WorkloadSchema selectSchema(Workload workload) {
-    return workload.keyspace().catalog() ? new CatalogSchema() : new WorkloadTable(workload);
+  /** Unless {@code installed}, the tables have no trigger and a write has no version. */
+  static WorkloadSchema selectSchema(Workload workload, boolean installed) {
+    return workload.keyspace().catalog()
+        ? new CatalogSchema(installed)
+        : new WorkloadTable(workload, installed);
   }
 
   /** Creates and loads the tables, and then installs them, as a user would existing ones. */
   void createTables(Connection connection, Table rows) throws SQLException;
 
-  /** Runs the statements of {@code commit} in an open transaction, and returns their receipt. */
-  List<LogRecord.Row> writeRows(Connection connection, Request.Commit commit) throws SQLException;
+  /**
+   * Runs {@code commit} as one transaction on a connection in auto-commit mode, and returns its
+   * receipt. After a failure the transaction can still be open.
+   */
+  List<LogRecord.Row> commitRows(Connection connection, Request.Commit commit) throws SQLException;
 }

@@ -3,120 +3,197 @@ package dev.fencecache.workload.postgres;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.Installer;
-import dev.fencecache.postgres.schema.KeyType;
 import dev.fencecache.postgres.schema.TableOptions;
 import dev.fencecache.workload.format.InvalidWorkloadException;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.log.LogRecord;
+import dev.fencecache.workload.traffic.JsonValues;
 import dev.fencecache.workload.traffic.KeyFormat;
 import dev.fencecache.workload.traffic.Request;
+import dev.fencecache.workload.traffic.Request.RowWrite;
 import dev.fencecache.workload.traffic.Table;
+import dev.fencecache.workload.traffic.Values;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** The SQL table that holds a workload's rows, with each value in a {@code bytea} column. */
+/**
+ * The SQL table that holds a workload's rows. A value is a {@code bytea} column, or the row's JSON
+ * if the workload has {@code changed_bytes}. Every transaction takes one round trip.
+ */
 final class WorkloadTable implements WorkloadSchema {
   private static final int ROWS_PER_INSERT = 200;
 
   // For the checker only. It has no row between a crash or promotion and the new history's start.
+  // The placeholder is a relation "written" of full keys, numbered by "ordinality".
   private static final String VERSION_QUERY =
       """
-      SELECT history_id, fencecache.compute_version(t, write_number) AS version
-        FROM fencecache.crash_marker, fencecache.cached_table t, fencecache.key_version
-       WHERE table_name = 'item' AND key = ?
+      SELECT found.history_id, found.version FROM %s, LATERAL (
+        SELECT history_id, fencecache.compute_version(t, write_number) AS version
+          FROM fencecache.crash_marker, fencecache.cached_table t, fencecache.key_version v
+         WHERE table_name = 'item' AND v.key = written.key OFFSET 0) found
+       ORDER BY written.ordinality;
       """;
 
+  /** A column, with its content after a write. */
+  private record Column(String name, String type, Function<RowWrite, Object> content) {}
+
   private final KeyFormat keyFormat;
-  private final String keyPrefix;
-  private final KeyType keyType;
+  private final boolean installed;
+  private final boolean hasJsonValues;
+  // The primary key, the column that a write changes, and any that it keeps.
+  private final List<Column> columns;
+  private final String rowUpsert;
+  private final String arrayUpsert;
 
-  WorkloadTable(Workload workload) {
-    String format = workload.keyspace().keyFormat();
-    keyFormat = new KeyFormat(format);
-    keyPrefix = format.substring(0, format.indexOf(Workload.Keyspace.ID_PLACEHOLDER));
-    keyType =
-        format.equals(keyPrefix + Workload.Keyspace.ID_PLACEHOLDER) ? KeyType.BIGINT : KeyType.TEXT;
-    if (keyPrefix.isEmpty()) {
+  WorkloadTable(Workload workload, boolean installed) {
+    this.installed = installed;
+    Workload.Keyspace keyspace = workload.keyspace();
+    KeyFormat format = new KeyFormat(keyspace.keyFormat());
+    keyFormat = format;
+    if (format.getPrefix().isEmpty()) {
       throw new InvalidWorkloadException(
-          "key_format=" + format + " must have a prefix before {id} for --database postgres");
+          "key_format="
+              + keyspace.keyFormat()
+              + " must have a prefix before {id} for --database postgres");
     }
-  }
-
-  private String formatKey(int id) {
-    return keyFormat.formatKey(id);
-  }
-
-  private String formatPrimaryKey(int id) {
-    return formatKey(id).substring(keyPrefix.length());
-  }
-
-  private String getKeyType() {
-    return keyType.getSqlName();
+    Column primaryKey =
+        format.hasNumericPrimaryKey()
+            ? new Column("id", "bigint", write -> (long) write.id())
+            : new Column("id", "text", write -> format.formatPrimaryKey(write.id()));
+    hasJsonValues = keyspace.changedBytes() > 0;
+    if (hasJsonValues) {
+      var values = new JsonValues(keyspace);
+      columns =
+          List.of(
+              primaryKey,
+              new Column(
+                  "summary",
+                  "text",
+                  write ->
+                      isDelete(write) ? "" : values.formatSummary(write.id(), write.valueHash())),
+              new Column(
+                  "description",
+                  "text",
+                  write ->
+                      isDelete(write)
+                          ? ""
+                          : values.formatDescription(write.id(), write.valueHash())));
+    } else {
+      columns =
+          List.of(
+              primaryKey,
+              new Column(
+                  "value",
+                  "bytea",
+                  write ->
+                      isDelete(write)
+                          ? new byte[0]
+                          : Values.createValue(write.id(), write.valueHash())));
+    }
+    String conflictClause =
+        " ON CONFLICT (id) DO UPDATE SET %1$s = excluded.%1$s".formatted(columns.get(1).name());
+    rowUpsert = "INSERT INTO item VALUES (" + joinColumns(_ -> "?") + ")" + conflictClause;
+    arrayUpsert =
+        "INSERT INTO item SELECT * FROM unnest("
+            + joinColumns(column -> "?::" + column.type() + "[]")
+            + ")"
+            + conflictClause;
   }
 
   @Override
   public void createTables(Connection connection, Table rows) throws SQLException {
     Sql.runStatements(
         connection,
-        "CREATE TABLE item (id " + getKeyType() + " PRIMARY KEY, value bytea NOT NULL)");
+        "CREATE TABLE item (%s, PRIMARY KEY (id))"
+            .formatted(joinColumns(column -> column.name() + " " + column.type() + " NOT NULL")));
     for (int firstId = 0; firstId < rows.getRowCount(); firstId += ROWS_PER_INSERT) {
-      List<Integer> ids =
+      List<RowWrite> writes =
           IntStream.range(firstId, Math.min(firstId + ROWS_PER_INSERT, rows.getRowCount()))
-              .boxed()
+              .mapToObj(id -> new RowWrite(id, rows.computeInitialValueHash(id), false))
               .toList();
       Sql.runStatements(
           connection,
-          "INSERT INTO item SELECT * FROM unnest(?::" + getKeyType() + "[], ?::bytea[])",
-          ids.stream().map(this::formatPrimaryKey).toArray(String[]::new),
-          ids.stream().map(rows::createInitialValue).toArray(byte[][]::new));
+          arrayUpsert,
+          columns.stream().map(column -> createArray(column, writes)).toArray());
     }
-    installTable(connection, "item", keyPrefix);
+    if (installed) {
+      new Installer(connection)
+          .installTables(
+              new TableOptions(
+                  "item", List.of(), hasJsonValues ? null : "value", keyFormat.getPrefix()));
+    }
     Sql.runStatements(connection, "VACUUM ANALYZE item");
   }
 
+  /**
+   * One upsert locks every row in id order, so these writers cannot deadlock. It includes the rows
+   * to delete, because the checker needs a version for each delete, and deleting an absent row is
+   * not a write.
+   */
   @Override
-  public List<LogRecord.Row> writeRows(Connection connection, Request.Commit commit)
+  public List<LogRecord.Row> commitRows(Connection connection, Request.Commit commit)
       throws SQLException {
-    var resultsById = new TreeMap<Integer, Row>();
-    // A common lock order prevents deadlocks between these writers.
-    for (Request.RowWrite write :
-        commit.rows().stream().sorted(Comparator.comparingInt(Request.RowWrite::id)).toList()) {
-      List<Row> results = writeRow(connection, write);
-      if (results.isEmpty()) {
-        throw new SQLException("the database has no current history");
-      }
-      resultsById.put(write.id(), results.getFirst());
+    List<RowWrite> writes =
+        commit.rows().stream().sorted(Comparator.comparingInt(RowWrite::id)).toList();
+    // PostgreSQL would plan a statement with arrays of one element again at each execution.
+    boolean singleRow = writes.size() == 1;
+    var statements = new StringBuilder("BEGIN;").append(singleRow ? rowUpsert : arrayUpsert);
+    var parameters = new ArrayList<Object>();
+    for (Column column : columns) {
+      parameters.add(
+          singleRow ? column.content().apply(writes.getFirst()) : createArray(column, writes));
+    }
+    List<RowWrite> deletes = writes.stream().filter(WorkloadTable::isDelete).toList();
+    if (!deletes.isEmpty()) {
+      // A conflicting row is locked even if the condition keeps it from being updated.
+      statements.append(" WHERE excluded.id <> ALL (?);DELETE FROM item WHERE id = ANY (?)");
+      parameters.addAll(Collections.nCopies(2, createArray(columns.getFirst(), deletes)));
+    }
+    statements.append(';');
+    if (!installed) {
+      Sql.runStatements(connection, statements + "COMMIT", parameters.toArray());
+      return LogRecord.Row.fromReceipt(commit, 0, _ -> LogRecord.NO_VERSION);
+    }
+    String[] keys =
+        commit.rows().stream().map(write -> keyFormat.formatKey(write.id())).toArray(String[]::new);
+    parameters.add(singleRow ? keys[0] : keys);
+    statements.append(
+        VERSION_QUERY.formatted(
+            (singleRow ? "(SELECT ?::text, 1)" : "unnest(?::text[]) WITH ORDINALITY")
+                + " written (key, ordinality)"));
+    List<Row> versions = Sql.queryRows(connection, statements + "COMMIT", parameters.toArray());
+    if (versions.size() != keys.length) {
+      throw new SQLException("the database has no current history");
     }
     return LogRecord.Row.fromReceipt(
         commit,
-        resultsById.firstEntry().getValue().getLong("history_id"),
-        index ->
-            Objects.requireNonNull(resultsById.get(commit.rows().get(index).id()))
-                .getLong("version"));
+        versions.getFirst().getLong("history_id"),
+        index -> versions.get(index).getLong("version"));
   }
 
-  private List<Row> writeRow(Connection connection, Request.RowWrite write) throws SQLException {
-    String key = formatKey(write.id());
-    String id = formatPrimaryKey(write.id());
-    String insert = "INSERT INTO item VALUES (?::" + getKeyType() + ", ?) ON CONFLICT (id) ";
-    byte[] value = write.createValue();
-    if (value != null) {
-      return Sql.queryRows(
-          connection,
-          insert + "DO UPDATE SET value = excluded.value;" + VERSION_QUERY,
-          id,
-          value,
-          key);
-    }
-    // The checker needs a version for every delete, and deleting an absent row is not a write.
-    String delete = "DELETE FROM item WHERE id = ?::" + getKeyType() + ";";
-    return Sql.queryRows(
-        connection, insert + "DO NOTHING;" + delete + VERSION_QUERY, id, new byte[0], id, key);
+  private static boolean isDelete(RowWrite write) {
+    return write.valueHash() == Values.ABSENT;
+  }
+
+  private static Object createArray(Column column, List<RowWrite> writes) {
+    Stream<Object> contents = writes.stream().map(column.content());
+    return switch (column.type()) {
+      case "bigint" -> contents.toArray(Long[]::new);
+      case "bytea" -> contents.toArray(byte[][]::new);
+      default -> contents.toArray(String[]::new);
+    };
+  }
+
+  private String joinColumns(Function<Column, String> formatter) {
+    return columns.stream().map(formatter).collect(Collectors.joining(", "));
   }
 
   static void installTable(Connection connection, String name, String keyPrefix)

@@ -4,6 +4,7 @@ import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.server.admin.NodeStatus;
 import dev.fencecache.workload.log.FaultLog.EndedHistory;
 import dev.fencecache.workload.log.RunClock;
+import dev.fencecache.workload.traffic.Handover;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,6 +42,9 @@ public interface ManagedProcess extends AutoCloseable {
 
   /** Replaces the faults, also for a process that is killed or paused. */
   void setFaults(InjectedFaults faults);
+
+  /** Tells a client process of a handover before it starts. */
+  default void announceHandover(Handover handover) {}
 
   /** Promotes this replica, and returns the histories that end, with times of {@code clock}. */
   default List<EndedHistory> promoteReplica(RunClock clock) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 
@@ -47,18 +48,24 @@ public final class ProcessSupervisor {
     return List.copyOf(problems);
   }
 
-  void addEffect(Effect effect) {
+  /** Applies {@code effect}. It is a problem if {@code isTooLate} holds once that is done. */
+  void addEffect(Effect effect, BooleanSupplier isTooLate) {
     var _ =
         enqueueChange(
             () -> {
               effects.add(effect);
               if (effect.fault().kind() == Fault.Kind.KILL) {
-                checkAlive();
-                killed = true;
-                paused = false;
-                process.killProcess(effect.fault().wipe());
+                killProcess(effect.fault().wipe());
               }
               applyEffects();
+              if (isTooLate.getAsBoolean()) {
+                problems.add(
+                    "the fault '%s' at %s s was not applied to %s before its end"
+                        .formatted(
+                            effect.fault().formatLabel(),
+                            effect.fault().startMicros() / 1e6,
+                            process.getId()));
+              }
             });
   }
 
@@ -66,8 +73,23 @@ public final class ProcessSupervisor {
     return enqueueChange(
         () -> {
           effects.remove(effect);
+          // An earlier kill would reset the connections, which a lost host does not do.
+          if (effect.fault().kind() == Fault.Kind.HOST_LOSS) {
+            killProcess(false);
+          }
           applyEffects();
         });
+  }
+
+  private void killProcess(boolean wipe) {
+    checkAlive();
+    killed = true;
+    paused = false;
+    process.killProcess(wipe);
+  }
+
+  private boolean hasEffect(Fault.Kind kind) {
+    return streamAmounts(kind).findAny().isPresent();
   }
 
   private synchronized CompletableFuture<?> enqueueChange(Runnable change) {
@@ -96,11 +118,11 @@ public final class ProcessSupervisor {
       injectedFaults = combined;
       process.setFaults(combined);
     }
-    if (killed && streamAmounts(Fault.Kind.KILL).findAny().isEmpty()) {
+    if (killed && !hasEffect(Fault.Kind.KILL) && !hasEffect(Fault.Kind.HOST_LOSS)) {
       process.restartProcess();
       killed = false;
     }
-    boolean mustPause = !killed && streamAmounts(Fault.Kind.PAUSE).findAny().isPresent();
+    boolean mustPause = !killed && (hasEffect(Fault.Kind.PAUSE) || hasEffect(Fault.Kind.HOST_LOSS));
     if (mustPause != paused) {
       paused = mustPause;
       process.setPaused(mustPause);

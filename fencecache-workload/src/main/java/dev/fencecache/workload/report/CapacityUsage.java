@@ -47,9 +47,20 @@ record CapacityUsage(Set<Outcome> errors, double returnedReadCount, double reach
     for (Fault fault : workload.listFaults()) {
       Selector unreachable = findUnreachable(fault, topology.clientCount());
       if (unreachable != null
-          && unreachable.role() == TargetRole.REPLICA
+          && unreachable.listRoles().contains(TargetRole.REPLICA)
           && fault.overlapsInterval(timeMicros, timeMicros + 1)) {
-        unreachable.selectProcesses(replicas, workload.seed()).forEach(reachable::remove);
+        // The primary starts in zone 0 on PostgreSQL. Elsewhere this can count another zone's
+        // replicas.
+        int zone = unreachable.resolveZone(0, topology.zoneCount());
+        List<String> candidates =
+            IntStream.range(0, replicas.size())
+                .filter(
+                    index ->
+                        zone == Selector.ANY_ZONE
+                            || topology.findZone(TargetRole.REPLICA, index) == zone)
+                .mapToObj(replicas::get)
+                .toList();
+        unreachable.selectProcesses(candidates, workload.seed()).forEach(reachable::remove);
       }
     }
     return topology.primaryReadsPerSecond() + reachable.size() * topology.replicaReadsPerSecond();
@@ -63,7 +74,7 @@ record CapacityUsage(Set<Outcome> errors, double returnedReadCount, double reach
   private static @Nullable Selector findUnreachable(Fault fault, int clientCount) {
     Selector peer = fault.peer();
     if (peer == null) {
-      boolean stopped = fault.kind() == Fault.Kind.KILL || fault.kind() == Fault.Kind.PAUSE;
+      boolean stopped = fault.stopsProcess();
       return stopped ? fault.target() : null;
     }
     if (selectsAllClients(peer, clientCount)) {
@@ -74,6 +85,7 @@ record CapacityUsage(Set<Outcome> errors, double returnedReadCount, double reach
 
   private static boolean selectsAllClients(Selector selector, int clientCount) {
     return selector.role() == TargetRole.CLIENT
+        && selector.zone() == Selector.ANY_ZONE
         && selector.countSelected(clientCount) == clientCount;
   }
 }

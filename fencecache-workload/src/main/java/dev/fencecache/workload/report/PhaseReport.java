@@ -9,6 +9,7 @@ import dev.fencecache.workload.format.Phase;
 import dev.fencecache.workload.log.Outcome;
 import dev.fencecache.workload.monitor.ResourceStatistics;
 import dev.fencecache.workload.monitor.ValueTable;
+import dev.fencecache.workload.monitor.ZoneTraffic;
 import dev.fencecache.workload.statistics.RequestStatistics;
 import dev.fencecache.workload.statistics.RequestStatistics.Count;
 import dev.fencecache.workload.statistics.RunStatistics;
@@ -64,6 +65,7 @@ public record PhaseReport(
     Map<String, Double> cpuUsPerKeyByRole,
     Map<String, Double> cpuCores,
     @JsonUnwrapped ClientCosts clientCosts,
+    @Nullable Double crossZoneByteShare,
     List<LoadMachineReport> loadMachines,
     List<StreamReport> streams,
     ValueTable counters,
@@ -155,6 +157,8 @@ public record PhaseReport(
         SecondReport.scaleValues(resources.cpuSeconds(), 1e6 * perKey),
         SecondReport.scaleValues(resources.cpuSeconds(), 1 / durationSeconds),
         ClientCosts.fromResources(resources, perKey),
+        // The generator counts the parts of a catalog's values, not their JSON.
+        results.workload().keyspace().catalog() ? null : ZoneTraffic.computeShare(counters),
         loadMachines,
         Stream.concat(readStreams.stream(), listStreams("write", statistics.writes()).stream())
             .toList(),

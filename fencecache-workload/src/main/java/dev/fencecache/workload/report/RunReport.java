@@ -13,6 +13,7 @@ import dev.fencecache.workload.log.FaultLog;
 import dev.fencecache.workload.monitor.ValueTable;
 import dev.fencecache.workload.plan.RunPlan;
 import dev.fencecache.workload.system.MemoryBudget;
+import dev.fencecache.workload.system.SystemKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,6 +78,14 @@ public record RunReport(
           "the summaries cover %d of %d cache nodes, so counters and CPU are incomplete"
               .formatted(cacheCount, workload.topology().cacheCount()));
     }
+    var problems = new ArrayList<>(results.problems());
+    // Another system lacks some of the roles that a fault can name.
+    List<FaultReport> faults =
+        listFaults(
+            workload,
+            summaries,
+            plan.options().system() == SystemKind.FENCECACHE ? problems : warnings,
+            warnings);
     return new RunReport(
         workload.name(),
         plan.options().system().toString(),
@@ -106,11 +115,11 @@ public record RunReport(
             .min(Double::compare)
             .orElse(null),
         verdict.isClean()
-            && results.problems().isEmpty()
+            && problems.isEmpty()
             && phases.stream().allMatch(PhaseReport::meetsWriteCondition),
-        results.problems().stream().distinct().toList(),
+        problems.stream().distinct().toList(),
         warnings,
-        listFaults(workload, summaries, warnings),
+        faults,
         phases,
         results.resources().peakResidentMib());
   }
@@ -133,7 +142,10 @@ public record RunReport(
   }
 
   private static List<FaultReport> listFaults(
-      Workload workload, List<MachineSummary> summaries, List<String> warnings) {
+      Workload workload,
+      List<MachineSummary> summaries,
+      List<String> problems,
+      List<String> warnings) {
     Map<Integer, List<FaultLog.AppliedFault>> selections =
         summaries.stream()
             .flatMap(summary -> summary.faultLog().faults().stream())
@@ -155,15 +167,15 @@ public record RunReport(
                   .flatMap(selection -> selection.peerIds().stream())
                   .distinct()
                   .toList());
-      if (applied.size() > 1 || report.targets().isEmpty()) {
-        warnings.add(
-            "the fault '%s' at %s s selected %s"
-                .formatted(
-                    report.label(),
-                    report.startS(),
-                    applied.size() > 1
-                        ? "different processes on different machines"
-                        : "no process"));
+      String name = "the fault '%s' at %s s".formatted(report.label(), report.startS());
+      if (applied.size() > 1) {
+        // The machines would not agree on who sends the requests of lost clients.
+        (fault.losesClients() ? problems : warnings)
+            .add(name + " selected different processes on different machines");
+      }
+      if (report.targets().isEmpty() || (fault.peer() != null && report.peers().isEmpty())) {
+        (workload.mayLackPrimary(fault) ? warnings : problems)
+            .add(name + " was not applied: it selected no process");
       }
       reports.add(report);
     }

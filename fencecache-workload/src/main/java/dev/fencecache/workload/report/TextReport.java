@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,9 +41,17 @@ public final class TextReport {
   private TextReport() {}
 
   public static void printReport(RunReport report, Path outputDirectory, PrintWriter output) {
-    List<List<String>> rows = createTable(report);
+    printTable(createTable(report), output);
+    listDetails(report).forEach(output::println);
+    output.println(formatScore(report));
+    output.println(formatCheckResult(report));
+    output.println("Report: " + outputDirectory.resolve(RunReport.HTML_FILE_NAME));
+    output.flush();
+  }
+
+  private static void printTable(List<List<String>> rows, PrintWriter output) {
     int[] widths =
-        IntStream.rangeClosed(0, COLUMNS.size())
+        IntStream.range(0, rows.getFirst().size())
             .map(
                 column ->
                     rows.stream().mapToInt(row -> row.get(column).length()).max().orElseThrow())
@@ -56,22 +65,25 @@ public final class TextReport {
       output.println(line);
     }
     output.println();
-    listDetails(report).forEach(output::println);
-    output.println(formatScore(report));
-    output.println(formatCheckResult(report));
-    output.println("Report: " + outputDirectory.resolve(RunReport.HTML_FILE_NAME));
-    output.flush();
   }
 
   /** Returns a row of titles and a row for each phase. */
   static List<List<String>> createTable(RunReport report) {
+    var columns = new ArrayList<>(COLUMNS);
+    if (report.phases().stream().anyMatch(phase -> phase.crossZoneByteShare() != null)) {
+      columns.add(
+          new Column(
+              "x-zone %",
+              "%.0f",
+              phase -> 100 * Objects.requireNonNullElse(phase.crossZoneByteShare(), Double.NaN)));
+    }
     var rows = new ArrayList<List<String>>();
-    rows.add(Stream.concat(Stream.of("phase"), COLUMNS.stream().map(Column::title)).toList());
+    rows.add(Stream.concat(Stream.of("phase"), columns.stream().map(Column::title)).toList());
     for (PhaseReport phase : report.phases()) {
       rows.add(
           Stream.concat(
                   Stream.of(phase.warmup() ? "(" + phase.name() + ")" : phase.name()),
-                  COLUMNS.stream()
+                  columns.stream()
                       .map(
                           column ->
                               String.format(

@@ -19,11 +19,13 @@ import dev.fencecache.workload.plan.RunPlan;
 import dev.fencecache.workload.process.ManagedProcess;
 import dev.fencecache.workload.process.TargetResolver;
 import dev.fencecache.workload.system.ClientEnvironment;
+import dev.fencecache.workload.traffic.Handover;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** The entry point of a client process. It exits when its standard input closes. */
@@ -31,6 +33,9 @@ public final class GeneratorMain {
   private final NettyRuntime runtime;
   private final CompletableFuture<RunClock> clock = new CompletableFuture<>();
   private final CompletableFuture<Boolean> faultsReceived = new CompletableFuture<>();
+
+  private final CompletableFuture<LoadGenerator> generator = new CompletableFuture<>();
+  private volatile OptionalLong startMicros = OptionalLong.empty();
 
   private GeneratorMain(NettyRuntime runtime) {
     this.runtime = runtime;
@@ -79,22 +84,18 @@ public final class GeneratorMain {
     Workload workload = plan.options().parseWorkload();
     faultsReceived.join();
     TransactionWriter sqlWriter =
-        plan.options().database().createSqlWriter(workload, deployment).orElse(null);
+        plan.options()
+            .database()
+            .createSqlWriter(workload, deployment, plan.options().usesOrigins())
+            .orElse(null);
     SystemClient client =
         plan.options()
-            .system()
             .createSystem()
             .connectClient(
                 new ClientEnvironment(
-                    workload,
-                    plan.memory(),
-                    deployment,
-                    runtime,
-                    sqlWriter,
-                    clientIndex,
-                    restarted));
+                    workload, plan.memory(), deployment, runtime, clientIndex, restarted));
     GeneratorProtocol.writeLine(System.out, GeneratorProtocol.READY, "");
-    var generator =
+    var loadGenerator =
         new LoadGenerator(
             workload,
             clientIndex,
@@ -103,9 +104,12 @@ public final class GeneratorMain {
             clock.join(),
             ring,
             runtime.getMetrics());
+    generator.complete(loadGenerator);
     GeneratorProtocol.writeLine(
-        System.out, GeneratorProtocol.START, Long.toString(generator.prepareSchedule(restarted)));
-    generator.sendRequests();
+        System.out,
+        GeneratorProtocol.START,
+        Long.toString(loadGenerator.prepareSchedule(restarted ? startMicros : OptionalLong.of(0))));
+    loadGenerator.sendRequests();
     GeneratorProtocol.writeLine(System.out, GeneratorProtocol.FINISHED, "");
   }
 
@@ -116,6 +120,15 @@ public final class GeneratorMain {
         faultsReceived.complete(true);
       }
       case GeneratorProtocol.START -> clock.complete(new RunClock(Long.parseLong(argument)));
+      case GeneratorProtocol.RESUME -> startMicros = OptionalLong.of(Long.parseLong(argument));
+      case GeneratorProtocol.HANDOVER -> {
+        Handover handover = GeneratorProtocol.parseJson(argument, Handover.class);
+        // Preparing the adopted requests must delay neither the samples nor the other requests.
+        Thread.ofPlatform()
+            .daemon()
+            .name("runner-input-handover")
+            .start(() -> generator.join().addHandover(handover));
+      }
       case GeneratorProtocol.SAMPLE -> {
         // A sample has only the process's figures, so the member's role and address are arbitrary.
         var member = new Member(runtime.getNodeId(), Role.GATEWAY, "", 0);

@@ -6,12 +6,14 @@ import dev.fencecache.launcher.process.JavaCommand;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.launcher.process.Signals;
+import dev.fencecache.postgres.local.Programs;
 import dev.fencecache.workload.log.FaultLog.ClientOutage;
 import dev.fencecache.workload.log.RunClock;
 import dev.fencecache.workload.log.RunLogs;
 import dev.fencecache.workload.process.ManagedProcess;
 import dev.fencecache.workload.process.TargetResolver;
 import dev.fencecache.workload.system.MemoryBudget;
+import dev.fencecache.workload.traffic.Handover;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
@@ -37,6 +39,7 @@ final class GeneratorProcess implements ManagedProcess {
   private final ClientLog log;
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   private final List<ClientOutage> outages = new ArrayList<>();
+  private final List<Handover> handovers = new ArrayList<>();
   private CompletableFuture<Optional<Sample>> sampleRequest = new CompletableFuture<>();
   private InjectedFaults faults = InjectedFaults.NONE;
   private @Nullable RunClock clock;
@@ -104,14 +107,29 @@ final class GeneratorProcess implements ManagedProcess {
     killedMicros = Math.min(Math.min(killedMicros, pausedMicros), readMicros());
     pausedMicros = NO_OUTAGE;
     process.toHandle().destroyForcibly();
-    process.onExit().join();
+    Programs.waitForExit(process);
     input.close();
   }
 
   @Override
   public synchronized void restartProcess() {
     launchProcess(true);
+    for (Handover handover : handovers) {
+      if (handover.lostIndexes().contains(clientIndex) && handover.containsTime(readMicros())) {
+        // The substitutes stop then, so a client that starts later is scored as late.
+        GeneratorProtocol.writeLine(
+            input, GeneratorProtocol.RESUME, Long.toString(handover.endMicros()));
+      } else if (handover.endMicros() > readMicros()) {
+        sendHandover(handover);
+      }
+    }
     startLoad(Objects.requireNonNull(clock));
+  }
+
+  @Override
+  public synchronized void announceHandover(Handover handover) {
+    handovers.add(handover);
+    sendHandover(handover);
   }
 
   @Override
@@ -151,6 +169,11 @@ final class GeneratorProcess implements ManagedProcess {
       process.toHandle().destroyForcibly();
     }
     log.close();
+  }
+
+  private synchronized void sendHandover(Handover handover) {
+    GeneratorProtocol.writeLine(
+        input, GeneratorProtocol.HANDOVER, GeneratorProtocol.formatJson(handover));
   }
 
   private synchronized long readMicros() {

@@ -19,6 +19,12 @@ final class GeneratorProtocol {
   /** To the generator: {@code RunClock.startNanos}. In reply: the time of its first request. */
   static final String START = "start";
 
+  /** To the generator, before {@link #START}: the time of its first request, if not the present. */
+  static final String RESUME = "resume";
+
+  /** To the generator: a {@code Handover} as JSON. */
+  static final String HANDOVER = "handover";
+
   /** To the generator: a request. In reply: a {@code ManagedProcess.Sample} as JSON. */
   static final String SAMPLE = "sample";
 

@@ -25,7 +25,6 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +71,13 @@ final class LoadGroup implements AutoCloseable {
   }
 
   void startLoad(RunClock clock) {
+    if (plan.options().usesOrigins()) {
+      startAudit(clock);
+    }
+    generators.forEach(generator -> generator.startLoad(clock));
+  }
+
+  private void startAudit(RunClock clock) {
     boolean usesFollowers =
         plan.options().database() == DatabaseKind.BUILTIN
             && workload.topology().clientCount() > MAX_PRIMARY_AUDIT_COUNT * clientIndexes.size();
@@ -84,7 +90,6 @@ final class LoadGroup implements AutoCloseable {
             clock,
             auditLog,
             database.probePrimary(START_TIMEOUT).join());
-    generators.forEach(generator -> generator.startLoad(clock));
   }
 
   /** Waits for the last requests of the run. */
@@ -108,6 +113,9 @@ final class LoadGroup implements AutoCloseable {
     closeGenerators();
     boolean auditComplete = false;
     try (var finalStateLog = new LogFileWriter(logs.getFinalStateLog())) {
+      if (audit == null) {
+        return new CheckSettings(clientIndexes, faultLog, false, false, 0);
+      }
       LogPosition endPosition = database.probePrimary(FINISH_TIMEOUT).join();
       // The cache takes no part in a catalog's commits, so it cannot lose them.
       int unreadCount =
@@ -120,7 +128,7 @@ final class LoadGroup implements AutoCloseable {
       }
       // Writes that timed out can commit during the read-back, so the audit must cover it too.
       LogPosition auditEndPosition = database.probePrimary(FINISH_TIMEOUT).join();
-      auditComplete = Objects.requireNonNull(audit).finishAt(auditEndPosition, FINISH_TIMEOUT);
+      auditComplete = audit.finishAt(auditEndPosition, FINISH_TIMEOUT);
       if (audit.getLastWritePosition() > endPosition.position()
           && plan.options().database().hasExactPositions()) {
         warnings.add("writes that had timed out were still committing after the run");

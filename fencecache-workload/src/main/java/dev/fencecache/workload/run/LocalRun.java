@@ -11,6 +11,7 @@ import dev.fencecache.workload.log.RunLogs;
 import dev.fencecache.workload.peer.ServerAddress;
 import dev.fencecache.workload.plan.RunOptions;
 import dev.fencecache.workload.plan.RunPlan;
+import dev.fencecache.workload.process.AbsentNode;
 import dev.fencecache.workload.process.ManagedProcess;
 import dev.fencecache.workload.report.MachineSummary;
 import dev.fencecache.workload.report.RunReport;
@@ -99,12 +100,20 @@ public final class LocalRun {
       RunPlan plan, ClusterConfig.Builder settings, Path dataDirectory, PrintWriter output)
       throws IOException {
     Workload workload = plan.options().parseWorkload();
-    SystemUnderTest system = plan.options().system().createSystem();
+    SystemUnderTest system = plan.options().createSystem();
     var servers = new ArrayList<ManagedProcess>();
-    try (WorkloadDatabase database = plan.options().database().createDatabase(workload);
+    try (WorkloadDatabase database =
+            plan.options().database().createDatabase(workload, plan.options().usesOrigins());
         LocalCluster cluster =
             database.createCluster(dataDirectory, system.createTopology(workload), settings);
         var machine = new MachineRun(dataDirectory, output)) {
+      if (!plan.options().usesOrigins()) {
+        return machine.runAllProcesses(
+            cluster.getConfig().members().stream()
+                .map(AbsentNode::new)
+                .map(database::wrapNode)
+                .toList());
+      }
       system.planLocalServers(workload, cluster.getDeployment());
       for (ServerAddress address : ServerAddress.readList(cluster.getDeployment())) {
         servers.add(system.startServer(workload, plan.memory(), cluster.getDeployment(), address));

@@ -13,6 +13,7 @@ import dev.fencecache.server.admin.NodeStatus;
 import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.workload.check.CheckSettings;
 import dev.fencecache.workload.database.DatabaseClient;
+import dev.fencecache.workload.database.DatabaseKind;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.log.FaultLog;
 import dev.fencecache.workload.log.RunClock;
@@ -21,6 +22,9 @@ import dev.fencecache.workload.monitor.MachineCounters;
 import dev.fencecache.workload.monitor.Monitor;
 import dev.fencecache.workload.monitor.ProgressPrinter;
 import dev.fencecache.workload.monitor.ResourceStatistics;
+import dev.fencecache.workload.monitor.TcpSockets;
+import dev.fencecache.workload.monitor.ZoneTraffic;
+import dev.fencecache.workload.peer.ServerAddress;
 import dev.fencecache.workload.plan.RunPlan;
 import dev.fencecache.workload.process.ClusterNode;
 import dev.fencecache.workload.process.FaultSchedule;
@@ -178,6 +182,41 @@ public final class MachineRun implements AutoCloseable {
     return barrier.waitForStart(processes.stream().map(ManagedProcess::getId).toList());
   }
 
+  /** Returns null if there is one zone, or if the traffic cannot be measured. */
+  private @Nullable ZoneTraffic createZoneTraffic(TargetResolver resolver, List<String> warnings) {
+    if (workload.topology().zoneCount() == 1) {
+      return null;
+    }
+    if (!TcpSockets.isSupported()) {
+      warnings.add(
+          "cross_zone_byte_share is missing or too low, because ss of iproute2 is not installed");
+      return null;
+    }
+    var traffic = new ZoneTraffic(resolver.mapZones());
+    for (MemberConfig member : deployment.config().members()) {
+      member
+          .listPorts()
+          .forEach(
+              port ->
+                  traffic.addListener(
+                      member.host(), port, member.id(), MemberConfig.formatRole(member.role())));
+    }
+    for (ServerAddress server : ServerAddress.readList(deployment)) {
+      traffic.addListener(
+          server.host(), server.port(), server.id(), MemberConfig.formatRole(Role.CACHE));
+    }
+    plan.options()
+        .database()
+        .listServerAddresses(deployment)
+        .forEach(
+            (id, address) ->
+                traffic.addListener(address.getHostString(), address.getPort(), id, "postgres"));
+    if (plan.options().database() == DatabaseKind.BUILTIN) {
+      traffic.excludeStoreReplication();
+    }
+    return traffic;
+  }
+
   private MachineSummary runProcesses(
       List<ManagedProcess> processes, @Nullable LoadGroup load, RunStart start) throws IOException {
     RunClock clock = start.clock();
@@ -189,9 +228,10 @@ public final class MachineRun implements AutoCloseable {
               .formatted(Instant.ofEpochMilli(start.epochMillis()), clock.readMicros() / 1000));
     }
     List<ProcessSupervisor> supervisors = processes.stream().map(ProcessSupervisor::new).toList();
-    var faultSchedule =
-        new FaultSchedule(
-            new TargetResolver(workload, deployment.config(), adminClient), supervisors, clock);
+    var resolver =
+        new TargetResolver(
+            workload, deployment.config(), adminClient, plan.options().usesOrigins());
+    var faultSchedule = new FaultSchedule(resolver, supervisors, clock);
     if (load != null) {
       load.startLoad(clock);
     }
@@ -204,7 +244,8 @@ public final class MachineRun implements AutoCloseable {
         new MachineCounters(
             load == null ? MachineCounters.SERVER_GROUP : MachineCounters.LOAD_GROUP,
             deployment.config().members());
-    var monitor = new Monitor(workload, supervisors, machine, clock);
+    var monitor =
+        new Monitor(workload, supervisors, machine, createZoneTraffic(resolver, warnings), clock);
     ResourceStatistics resources = monitor.monitorRun(new ProgressPrinter(workload, output));
     warnings.addAll(monitor.listWarnings());
     faultsUndone.join();

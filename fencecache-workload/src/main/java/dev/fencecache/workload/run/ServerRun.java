@@ -39,7 +39,7 @@ public final class ServerRun {
       throws IOException {
     RunPlan plan = RunPlan.readFrom(dataDirectory);
     Workload workload = plan.options().parseWorkload();
-    SystemUnderTest system = plan.options().system().createSystem();
+    SystemUnderTest system = plan.options().createSystem();
     Deployment deployment = Deployment.load(new ClusterDirectory(dataDirectory).getConfigFile());
     List<ServerAddress> peerServers =
         ServerAddress.readList(deployment).stream()

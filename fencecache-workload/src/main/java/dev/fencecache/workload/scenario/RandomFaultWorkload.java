@@ -112,7 +112,7 @@ public final class RandomFaultWorkload {
       case REPLICA_LAG -> fault.put("lag_s", drawDecimal(0.1, 10));
       case INVALIDATION_THROTTLE -> fault.put("records_per_s", drawElement(List.of(0, 50, 400)));
       case CLOCK_STEP -> fault.put("offset_ms", drawElement(CLOCK_OFFSETS_MILLIS));
-      case PAUSE, PROMOTE -> {}
+      case PAUSE, HOST_LOSS, PROMOTE -> {}
     }
   }
 

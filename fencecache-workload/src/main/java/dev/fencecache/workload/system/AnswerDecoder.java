@@ -2,11 +2,10 @@ package dev.fencecache.workload.system;
 
 import dev.fencecache.client.ReadResult;
 import dev.fencecache.workload.log.LogRecord.Row;
-import dev.fencecache.workload.traffic.KeyFormat;
-import dev.fencecache.workload.traffic.Values;
+import dev.fencecache.workload.traffic.Table;
 import java.util.List;
 
-/** Converts ids to keys, and answers to the rows that the checker readCheckers. Thread-safe. */
+/** Converts ids to keys, and answers to the rows that the checker checks. Thread-safe. */
 interface AnswerDecoder {
   String formatKey(int id);
 
@@ -14,10 +13,10 @@ interface AnswerDecoder {
   void decodeAnswer(int id, ReadResult result, List<Row> rows);
 
   /** The decoder of a table whose rows are cached one by one. */
-  record ForTable(KeyFormat keyFormat) implements AnswerDecoder {
+  record ForTable(Table table) implements AnswerDecoder {
     @Override
     public String formatKey(int id) {
-      return keyFormat.formatKey(id);
+      return table.getKeyFormat().formatKey(id);
     }
 
     @Override
@@ -25,7 +24,7 @@ interface AnswerDecoder {
       rows.add(
           new Row(
               id,
-              Values.computeValueHash(id, result.getValueBuffer()),
+              table.getValueFormat().computeValueHash(id, result.getValueBuffer()),
               result.getHistoryId(),
               result.getVersion()));
     }

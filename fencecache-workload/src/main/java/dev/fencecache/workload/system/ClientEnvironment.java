@@ -3,14 +3,11 @@ package dev.fencecache.workload.system;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.workload.format.Workload;
-import dev.fencecache.workload.generator.TransactionWriter;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What one client process of a run is built from.
  *
  * @param runtime the event loop to which the process's faults apply
- * @param sqlWriter null if the database has no SQL
  * @param restarted whether the run is in progress. Such a client waits for the cluster no longer
  *     than the default warm-up, because its requests are excluded from the score until it takes
  *     them
@@ -20,6 +17,5 @@ public record ClientEnvironment(
     MemoryBudget memory,
     Deployment deployment,
     NettyRuntime runtime,
-    @Nullable TransactionWriter sqlWriter,
     int clientIndex,
     boolean restarted) {}

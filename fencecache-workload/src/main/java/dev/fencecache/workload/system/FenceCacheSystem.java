@@ -7,7 +7,7 @@ import dev.fencecache.workload.generator.SystemClient;
 import java.time.Duration;
 
 /** fencecache with its default settings, sized by the workload's topology. */
-final class FenceCacheSystem implements SystemUnderTest {
+public final class FenceCacheSystem implements SystemUnderTest {
   private static final int MIN_RELAY_COUNT = 3;
   private static final int MAX_CACHE_NODES_PER_RELAY = 32;
   private static final Duration CONNECT_TIMEOUT = Duration.ofHours(1);

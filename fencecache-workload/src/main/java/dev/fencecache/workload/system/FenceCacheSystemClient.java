@@ -13,12 +13,12 @@ import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.generator.ResultHandler;
 import dev.fencecache.workload.generator.SystemClient;
-import dev.fencecache.workload.generator.TransactionWriter;
 import dev.fencecache.workload.log.LogRecord.Row;
 import dev.fencecache.workload.log.Outcome;
 import dev.fencecache.workload.traffic.Catalog;
-import dev.fencecache.workload.traffic.KeyFormat;
 import dev.fencecache.workload.traffic.Request;
+import dev.fencecache.workload.traffic.Table;
+import dev.fencecache.workload.traffic.ValueFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,14 +28,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Drives fencecache through its public Java API. */
 final class FenceCacheSystemClient implements SystemClient {
   private static final int MAX_PRINTED_ERROR_COUNT = 10;
 
   private final AnswerDecoder decoder;
-  private final @Nullable TransactionWriter catalogWriter;
+  private final ValueFormat valueFormat;
   private final List<Session> sessions;
   private final AtomicInteger unexpectedErrorCount = new AtomicInteger();
 
@@ -45,8 +44,8 @@ final class FenceCacheSystemClient implements SystemClient {
     this.decoder =
         keyspace.catalog()
             ? new CatalogDecoder(new Catalog(keyspace.rowCount()))
-            : new AnswerDecoder.ForTable(new KeyFormat(keyspace.keyFormat()));
-    this.catalogWriter = keyspace.catalog() ? environment.sqlWriter() : null;
+            : new AnswerDecoder.ForTable(new Table(environment.workload()));
+    this.valueFormat = ValueFormat.selectFormat(keyspace);
     this.sessions = Stream.generate(client::openSession).limit(sessionCount).toList();
   }
 
@@ -72,25 +71,18 @@ final class FenceCacheSystemClient implements SystemClient {
   }
 
   @Override
+  public void observeSqlCommits(int sessionIndex, ResultHandler handler) {
+    handleCompletion(
+        sessions.get(sessionIndex).observeDatabaseCommitsAsync(),
+        handler,
+        _ -> handler.onResult(Outcome.OK, List.of()));
+  }
+
+  @Override
   public void commitTransaction(Request.Commit commit, ResultHandler handler) {
-    if (catalogWriter != null) {
-      catalogWriter.commitTransaction(
-          commit,
-          (outcome, rows) -> {
-            if (outcome == Outcome.OK) {
-              handleCompletion(
-                  sessions.get(commit.sessionIndex()).observeDatabaseCommitsAsync(),
-                  handler,
-                  _ -> handler.onResult(outcome, rows));
-            } else {
-              handler.onResult(outcome, rows);
-            }
-          });
-      return;
-    }
     var transaction = Transaction.builder();
     for (Request.RowWrite row : commit.rows()) {
-      byte[] value = row.createValue();
+      byte[] value = row.createValue(valueFormat);
       if (value == null) {
         transaction.delete(decoder.formatKey(row.id()));
       } else {

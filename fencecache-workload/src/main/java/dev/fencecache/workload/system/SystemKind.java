@@ -1,7 +1,6 @@
 package dev.fencecache.workload.system;
 
 import dev.fencecache.workload.format.EnumNames;
-import dev.fencecache.workload.peer.CacheAsideSystem;
 
 /** The values of {@code --system}. */
 public enum SystemKind {
@@ -17,11 +16,9 @@ public enum SystemKind {
   /** The same with tracking and a local Caffeine cache. */
   VALKEY_TRACKING,
   /** No cache logic: each key costs one request and one reply. */
-  ECHO;
-
-  public SystemUnderTest createSystem() {
-    return this == FENCECACHE ? new FenceCacheSystem() : new CacheAsideSystem(this);
-  }
+  ECHO,
+  /** No cache and no node: the writes alone, on a PostgreSQL in which nothing is installed. */
+  NONE;
 
   @Override
   public String toString() {

@@ -22,6 +22,21 @@ public final class KeyFormat {
         : String.join(Integer.toString(id), literals);
   }
 
+  /** Returns the text before the first id. */
+  public String getPrefix() {
+    return literals[0];
+  }
+
+  /** Returns whether a key is the prefix and the id, so that the primary key can be a number. */
+  public boolean hasNumericPrimaryKey() {
+    return literals.length == 2 && literals[1].isEmpty();
+  }
+
+  /** Returns the key without its prefix. */
+  public String formatPrimaryKey(int id) {
+    return formatKey(id).substring(getPrefix().length());
+  }
+
   public int parseId(String key) {
     int digitCount = (key.length() - literalLength) / (literals.length - 1);
     if (digitCount < 1 || !key.startsWith(literals[0])) {

@@ -35,13 +35,18 @@ public sealed interface Request {
       long scheduledMicros,
       List<RowWrite> rows,
       boolean plainSql)
-      implements Request {}
+      implements Request {
+    /** A transaction in plain SQL belongs to its session only if that reads one of its rows. */
+    public boolean isInSession() {
+      return !plainSql || rows.stream().anyMatch(RowWrite::readAfterWrite);
+    }
+  }
 
   /** An upsert, or a delete if {@code valueHash} is {@link Values#ABSENT}. */
   record RowWrite(int id, long valueHash, boolean readAfterWrite) {
     /** Returns the value to write, or null for a delete. */
-    public byte @Nullable [] createValue() {
-      return valueHash == Values.ABSENT ? null : Values.createValue(id, valueHash);
+    public byte @Nullable [] createValue(ValueFormat format) {
+      return valueHash == Values.ABSENT ? null : format.createValue(id, valueHash);
     }
   }
 }

@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
-import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client's share of one stream. It depends on the workload alone, so a checker on any machine
@@ -34,6 +34,8 @@ public final class StreamSchedule {
   private final boolean sharesArrivals;
   private final SplittableRandom arrivalRandom;
   private final double meanGapMicros;
+  private final int senderIndex;
+  private final @Nullable Handover handover;
 
   private double arrivalMicros;
   private int batchSize;
@@ -42,6 +44,19 @@ public final class StreamSchedule {
 
   public StreamSchedule(
       Workload workload, Table table, TrafficStream stream, int streamIndex, int clientIndex) {
+    this(workload, table, stream, streamIndex, clientIndex, clientIndex, null);
+  }
+
+  private StreamSchedule(
+      Workload workload,
+      Table table,
+      TrafficStream stream,
+      int streamIndex,
+      int clientIndex,
+      int senderIndex,
+      @Nullable Handover handover) {
+    this.senderIndex = senderIndex;
+    this.handover = handover;
     this.stream = stream;
     this.streamIndex = streamIndex;
     this.clientIndex = clientIndex;
@@ -49,14 +64,18 @@ public final class StreamSchedule {
     this.table = table;
     KeySelection keys = stream.keys();
     sharesArrivals = keys.distribution() == Distribution.SEQUENTIAL;
-    random = createRandom(workload.seed(), streamIndex, clientIndex);
+    SplittableRandom clientRandom = createRandom(workload.seed(), streamIndex, clientIndex);
     arrivalRandom =
-        sharesArrivals ? createRandom(workload.seed(), streamIndex, -1) : random.split();
+        sharesArrivals ? createRandom(workload.seed(), streamIndex, -1) : clientRandom.split();
+    // A skipped read draws no keys, so with one seed all substitutes would read the same keys.
+    random =
+        handover != null && stream.writes() == null
+            ? new SplittableRandom(
+                Hashing.komihash5_0().hashLongLongToLong(clientRandom.nextLong(), senderIndex))
+            : clientRandom;
     rankSampler =
         switch (keys.distribution()) {
-          case ZIPF ->
-              RejectionInversionZipfSampler.of(
-                  random::nextLong, keys.keyCount(), keys.zipfExponent());
+          case ZIPF -> new CappedZipfSampler(random, keys);
           case UNIFORM -> () -> 1 + random.nextInt(keys.keyCount());
           case SEQUENTIAL -> () -> 1 + (int) (precedingKeyCount++ % keys.keyCount());
         };
@@ -64,6 +83,26 @@ public final class StreamSchedule {
     meanGapMicros = 1e6 * stream.batchSize().computeMean() / (stream.keysPerSecond() * share);
     arrivalMicros = stream.startMicros();
     drawArrival();
+  }
+
+  /** Returns the requests of a stream that {@code senderIndex} sends in place of lost clients. */
+  public static List<StreamSchedule> listAdoptedSchedules(
+      Workload workload, Table table, int streamIndex, int senderIndex, Handover handover) {
+    TrafficStream stream = workload.listStreams().get(streamIndex);
+    if (!handover.substituteIndexes().contains(senderIndex)
+        || stream.endMicros() <= handover.startMicros()
+        || stream.startMicros() >= handover.endMicros()) {
+      return List.of();
+    }
+    var schedules = new ArrayList<StreamSchedule>();
+    for (int lostIndex : handover.lostIndexes()) {
+      var schedule =
+          new StreamSchedule(
+              workload, table, stream, streamIndex, lostIndex, senderIndex, handover);
+      schedule.skipOtherSenders();
+      schedules.add(schedule);
+    }
+    return schedules;
   }
 
   /** Returns every transaction that the given clients schedule, as a parallel stream. */
@@ -93,19 +132,15 @@ public final class StreamSchedule {
   public long skipUntil(long timeMicros) {
     long skippedCount = 0;
     for (; hasRequest() && getNextMicros() < timeMicros; skippedCount++) {
-      if (stream.writes() == null) {
-        // No one reproduces the keys of reads, so they need not be drawn.
-        precedingKeyCount += batchSize;
-        drawArrival();
-      } else {
-        takeRequest();
-      }
+      discardRequest();
+      skipOtherSenders();
     }
     return skippedCount;
   }
 
   public boolean hasRequest() {
-    return arrivalMicros < stream.endMicros();
+    return arrivalMicros < stream.endMicros()
+        && (handover == null || arrivalMicros < handover.endMicros());
   }
 
   /** Returns the scheduled start of the next request. Requires {@link #hasRequest}. */
@@ -115,6 +150,31 @@ public final class StreamSchedule {
 
   /** Requires {@link #hasRequest}. */
   public Request takeRequest() {
+    Request request = drawRequest();
+    skipOtherSenders();
+    return request;
+  }
+
+  private void skipOtherSenders() {
+    while (handover != null
+        && hasRequest()
+        && !handover.isSubstitute(senderIndex, getNextMicros())) {
+      discardRequest();
+    }
+  }
+
+  private void discardRequest() {
+    if (stream.writes() == null) {
+      // No one reproduces the keys of reads, so they need not be drawn.
+      precedingKeyCount += batchSize;
+      drawArrival();
+    } else {
+      drawRequest();
+    }
+  }
+
+  private Request drawRequest() {
+    sessionIndex %= topology.countSessions(senderIndex);
     int[] ids = new int[batchSize];
     for (int index = 0; index < ids.length; index++) {
       ids[index] = drawId();
@@ -191,7 +251,7 @@ public final class StreamSchedule {
         streamIndex, sessionIndex, getNextMicros(), rows, drawBoolean(writes.sqlShare()));
   }
 
-  /** A catalog is written in SQL, but a transaction that is read back belongs to a session. */
+  /** A catalog is always written in plain SQL. */
   private Request.Commit createCatalogCommit(List<Request.RowWrite> writes) {
     // A transaction has one statement per index, in an order that prevents deadlocks.
     var writesByIndex = new TreeMap<Integer, Request.RowWrite>();
@@ -200,12 +260,7 @@ public final class StreamSchedule {
         writesByIndex.values().stream()
             .flatMap(write -> Catalog.expandWrite(write).stream())
             .toList();
-    return new Request.Commit(
-        streamIndex,
-        sessionIndex,
-        getNextMicros(),
-        rows,
-        rows.stream().noneMatch(Request.RowWrite::readAfterWrite));
+    return new Request.Commit(streamIndex, sessionIndex, getNextMicros(), rows, true);
   }
 
   private boolean drawBoolean(double probability) {

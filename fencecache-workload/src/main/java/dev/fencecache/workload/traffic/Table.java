@@ -15,11 +15,17 @@ public final class Table {
   private final Workload.Keyspace keyspace;
   private final Permutation shuffle;
   private final KeyFormat keyFormat;
+  private final ValueFormat valueFormat;
   private final @Nullable Catalog catalog;
 
   public Table(Workload workload) {
-    keyspace = workload.keyspace();
-    shuffle = new Permutation(keyspace.rowCount(), workload.seed());
+    this(workload.keyspace(), workload.seed());
+  }
+
+  public Table(Workload.Keyspace keyspace, long seed) {
+    this.keyspace = keyspace;
+    valueFormat = ValueFormat.selectFormat(keyspace);
+    shuffle = new Permutation(keyspace.rowCount(), seed);
     keyFormat = new KeyFormat(keyspace.keyFormat());
     catalog = keyspace.catalog() ? new Catalog(keyspace.rowCount()) : null;
   }
@@ -34,6 +40,10 @@ public final class Table {
 
   public KeyFormat getKeyFormat() {
     return keyFormat;
+  }
+
+  public ValueFormat getValueFormat() {
+    return valueFormat;
   }
 
   public int getRowCount() {
@@ -51,7 +61,9 @@ public final class Table {
 
   /** Returns the initial size of row {@code id}, or the size that a missing row takes. */
   public int computeSize(int id) {
-    return catalog != null ? Catalog.computeSize(id, this::computeRowSize) : computeRowSize(id);
+    return catalog != null
+        ? Catalog.computeSize(id, this::computeRowSize)
+        : Math.max(valueFormat.computeMinLength(id), computeRowSize(id));
   }
 
   private int computeRowSize(int id) {
@@ -61,14 +73,13 @@ public final class Table {
 
   public long computeInitialValueHash(int id) {
     long valueHash = Values.createValueHash(Values.INITIAL_TAG, computeSize(id));
-    boolean exists =
-        catalog != null ? catalog.existsInitially(id, valueHash) : id < getRowCount();
+    boolean exists = catalog != null ? catalog.existsInitially(id, valueHash) : id < getRowCount();
     return exists ? valueHash : Values.ABSENT;
   }
 
   /** Requires {@code id < getRowCount()}. */
   public byte[] createInitialValue(int id) {
-    return Values.createValue(id, computeInitialValueHash(id));
+    return valueFormat.createValue(id, computeInitialValueHash(id));
   }
 
   /** Returns the size of all initial keys and values. */

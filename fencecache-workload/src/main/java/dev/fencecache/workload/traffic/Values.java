@@ -28,7 +28,7 @@ public final class Values {
 
   private static final int TAG_BYTES = 5;
   private static final int LENGTH_BITS = 21;
-  private static final int SLICE_OFFSET_COUNT = 1 << 18;
+  static final int SLICE_OFFSET_COUNT = 1 << 18;
   private static final Hasher64 HASHER = Hashing.komihash5_0();
   private static final byte[] RANDOM_BYTES = new byte[SLICE_OFFSET_COUNT + Limits.MAX_VALUE_BYTES];
 
@@ -43,6 +43,10 @@ public final class Values {
     return ((tag & tagMask) << LENGTH_BITS) | length;
   }
 
+  static long getTag(long valueHash) {
+    return valueHash >>> LENGTH_BITS;
+  }
+
   public static int getLength(long valueHash) {
     return (int) (valueHash & ((1 << LENGTH_BITS) - 1));
   }
@@ -50,7 +54,7 @@ public final class Values {
   public static byte[] createValue(int id, long valueHash) {
     int offset = computeSliceOffset(id, valueHash);
     byte[] value = Arrays.copyOfRange(RANDOM_BYTES, offset, offset + getLength(valueHash));
-    long header = (valueHash >>> LENGTH_BITS) ^ HASHER.hashLongToLong(id);
+    long header = getTag(valueHash) ^ HASHER.hashLongToLong(id);
     for (int index = 0; index < Math.min(value.length, TAG_BYTES); index++) {
       value[index] = (byte) (header >>> (Byte.SIZE * index));
     }
@@ -74,14 +78,13 @@ public final class Values {
     long valueHash = createValueHash(header ^ HASHER.hashLongToLong(id), length);
     int bodyLength = length - headerLength;
     var expectedBody =
-        ByteBuffer.wrap(
-            RANDOM_BYTES, computeSliceOffset(id, valueHash) + headerLength, bodyLength);
+        ByteBuffer.wrap(RANDOM_BYTES, computeSliceOffset(id, valueHash) + headerLength, bodyLength);
     return value.slice(value.position() + headerLength, bodyLength).equals(expectedBody)
         ? valueHash
         : CORRUPT;
   }
 
-  private static int computeSliceOffset(int id, long valueHash) {
+  static int computeSliceOffset(int id, long valueHash) {
     return (int) HASHER.hashLongLongToLong(id, valueHash) & (SLICE_OFFSET_COUNT - 1);
   }
 }

@@ -387,7 +387,10 @@ class CheckerTest {
 
     var pause =
         new FaultLog(
-            List.of(), List.of(new FaultLog.ClientOutage(0, 4_000_000, 4_999_000)), List.of());
+            List.of(),
+            List.of(new FaultLog.ClientOutage(0, 4_000_000, 4_999_000)),
+            List.of(),
+            List.of());
     RunStatistics.PhaseStatistics phase =
         history.checkHistory(true, pause).statistics().phases().getFirst();
     RequestStatistics reads = phase.reads().computeTotal();
@@ -401,7 +404,7 @@ class CheckerTest {
   private CheckResult checkPromotion(long endedHistoryId, long lossStartMicros) {
     var ended = new EndedHistory(endedHistoryId, lossStartMicros);
     return history
-        .checkHistory(false, new FaultLog(List.of(), List.of(), List.of(ended)))
+        .checkHistory(false, new FaultLog(List.of(), List.of(), List.of(ended), List.of()))
         .verdict();
   }
 

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -79,7 +80,7 @@ class LoadGeneratorTest {
     var client = new WriteOnlyClient();
     var generator =
         new LoadGenerator(workload, 0, client, client, new SimulatedTime(), ring, new Metrics());
-    generator.prepareSchedule(false);
+    generator.prepareSchedule(OptionalLong.of(0));
     generator.sendRequests();
     Path logFile = directory.resolve("log");
     try (var file =

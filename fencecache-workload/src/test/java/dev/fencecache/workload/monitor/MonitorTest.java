@@ -36,6 +36,7 @@ class MonitorTest {
             workload,
             List.of(new ProcessSupervisor(new ConstantProcess(Map.of(counterName, 3.0)))),
             new MachineCounters(MachineCounters.SERVER_GROUP, List.of()),
+            null,
             RunClock.startAt(Instant.now().minusSeconds(60)));
     monitor.monitorRun(new ProgressPrinter(workload, new PrintWriter(Writer.nullWriter())));
     return monitor.listWarnings();
