@@ -36,3 +36,7 @@ CPU time bounds the run. `SharedSecretsIT` took 91 s of it on 32 CPUs and 101 s 
 - `-DskipTests` does not skip integration tests in Failsafe 3.6.1. The build now stops at `package`.
 - Process ids repeat across namespaces, so JVMs collided in `/tmp/hsperfdata_root` and printed a warning to standard output. Each job now has its own.
 - The load limit starved runs on a machine that other work kept busy. `--cores` therefore turns it off.
+
+## The first idle runs
+
+Two whole runs on an idle 32-core VM took 9.5 minutes each. In the second, `StoreScenarioIT` failed once while ten other clusters were starting: a read ended through the client's watchdog, which checks every 50 ms, instead of through its event loop. The likely cause is that the loop waited for a CPU just as the read timed out; the same failure appeared ten times at a load average of 200. The test is unchanged. The runner now gives both scenario classes 14 cores and a higher priority.

@@ -16,6 +16,9 @@ CLASSPATH_FILE = "target/test-classpath.txt"
 # What an integration test class needs, by module. The others start a cluster of processes.
 CORE_COUNTS = {"fencecache-postgres": 1, "fencecache-simulator": 1, "fencecache-store": 3}
 CLUSTER_CORE_COUNT = 3
+# These fail if a client's event loop waits for a CPU while a call times out, so they get idle cores and precedence.
+LATENCY_SENSITIVE_JOBS = {"fencecache-cli/StoreScenarioIT", "fencecache-cli/PostgresScenarioIT"}
+LATENCY_SENSITIVE_CORE_COUNT = 14
 JVM_OPTIONS = [
     "-enableassertions",
     "--enable-native-access=ALL-UNNAMED",
@@ -68,6 +71,10 @@ def list_java_jobs(is_selected: NameFilter, is_quick: bool, properties: list[str
             if class_name.endswith("IT") and is_selected(job_name):
                 command = create_junit_command(module, [class_name], properties)
                 core_count = CORE_COUNTS.get(module_name, CLUSTER_CORE_COUNT)
+                if job_name in LATENCY_SENSITIVE_JOBS:
+                    core_count = LATENCY_SENSITIVE_CORE_COUNT
+                    # Without the privilege, nice prints a warning and runs the command unchanged.
+                    command = ["nice", "-n", "-10", *command]
                 yield Job(job_name, "integration", command, module, core_count, is_isolated=True)
 
 
