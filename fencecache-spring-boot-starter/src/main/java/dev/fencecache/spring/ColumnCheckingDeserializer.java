@@ -38,6 +38,12 @@ import org.jspecify.annotations.Nullable;
 final class ColumnCheckingDeserializer extends DelegatingDeserializer {
   /** Wraps the deserializer of each class that has properties. */
   static final class Modifier extends BeanDeserializerModifier {
+    private final transient AutoAppliedConverters converters;
+
+    Modifier(AutoAppliedConverters converters) {
+      this.converters = converters;
+    }
+
     @Override
     public JsonDeserializer<?> modifyDeserializer(
         DeserializationConfig config,
@@ -52,7 +58,10 @@ final class ColumnCheckingDeserializer extends DelegatingDeserializer {
             .forEach(
                 property ->
                     JpaMapping.checkSupported(
-                        description.getBeanClass(), property.getField().getAnnotated()));
+                        description.getBeanClass(),
+                        property.getField().getAnnotated(),
+                        property.getField().getType(),
+                        converters));
       }
       return new ColumnCheckingDeserializer(deserializer);
     }

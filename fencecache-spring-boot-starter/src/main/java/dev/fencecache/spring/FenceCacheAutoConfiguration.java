@@ -105,7 +105,8 @@ public final class FenceCacheAutoConfiguration {
       throw new IllegalStateException(
           "the fencecache starter cannot show a WebFlux user their own edits; depend on fencecache-client instead, and pass session tokens");
     }
-    return new FenceCacheTemplate(sessions, new RowDecoder(modules.orderedStream().toList()));
+    return new FenceCacheTemplate(
+        sessions, new RowDecoder(modules.orderedStream().toList(), context));
   }
 
   @Configuration(proxyBeanMethods = false)

@@ -1,6 +1,7 @@
 package dev.fencecache.spring;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
@@ -75,13 +76,24 @@ final class JpaMapping {
    * Throws {@link IllegalArgumentException} if JPA would fill {@code field} of {@code type}
    * otherwise.
    */
-  static void checkSupported(Class<?> type, Field field) {
+  static void checkSupported(
+      Class<?> type, Field field, JavaType fieldType, AutoAppliedConverters converters) {
     for (String name : UNSUPPORTED_ANNOTATIONS) {
       if (findFieldAnnotation(field, name).or(() -> findAnnotation(type, name)).isPresent()) {
         throw new IllegalArgumentException(
             "cannot apply annotation=%s to field=%s of type=%s; read the key into a record instead"
                 .formatted(name, field.getName(), type.getName()));
       }
+    }
+    boolean isExemptFromConversion =
+        Stream.of("Id", "Version", "Enumerated", "Temporal")
+            .anyMatch(name -> findFieldAnnotation(field, PACKAGE + name).isPresent());
+    Optional<Class<?>> converter =
+        isExemptFromConversion ? Optional.empty() : converters.findConverter(fieldType);
+    if (converter.isPresent()) {
+      throw new IllegalArgumentException(
+          "cannot apply converter=%s to field=%s of type=%s; read the key into a record instead"
+              .formatted(converter.get().getName(), field.getName(), type.getName()));
     }
     if (field.getType() == Duration.class && !field.isAnnotationPresent(JsonFormat.class)) {
       throw new IllegalArgumentException(

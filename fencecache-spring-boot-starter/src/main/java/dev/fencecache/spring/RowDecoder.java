@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.springframework.context.ApplicationContext;
 import org.springframework.util.ConcurrentLruCache;
 
 /** Maps the JSON of a row or view to an object. Thread-safe. */
@@ -23,11 +24,13 @@ final class RowDecoder {
   private final List<com.fasterxml.jackson.databind.Module> discoveredModules =
       ObjectMapper.findModules();
   private final List<com.fasterxml.jackson.databind.Module> moduleBeans;
+  private final AutoAppliedConverters converters;
   private final ObjectMapper defaultMapper;
   private final ConcurrentLruCache<Set<String>, ObjectMapper> mappersByShadowedAliases =
       new ConcurrentLruCache<>(MAX_MAPPER_COUNT, this::createMapper);
 
-  RowDecoder(List<com.fasterxml.jackson.databind.Module> moduleBeans) {
+  RowDecoder(List<com.fasterxml.jackson.databind.Module> moduleBeans, ApplicationContext context) {
+    converters = new AutoAppliedConverters(context);
     this.moduleBeans = moduleBeans;
     defaultMapper = createMapper(Set.of());
   }
@@ -67,7 +70,8 @@ final class RowDecoder {
             new SimpleModule().setDeserializerModifier(new ShadowedAliasModifier(shadowedAliases)))
         // A later modifier runs first, so the check sees the names that the one above has restored.
         .addModule(
-            new SimpleModule().setDeserializerModifier(new ColumnCheckingDeserializer.Modifier()))
+            new SimpleModule()
+                .setDeserializerModifier(new ColumnCheckingDeserializer.Modifier(converters)))
         .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
         .disable(
             DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,

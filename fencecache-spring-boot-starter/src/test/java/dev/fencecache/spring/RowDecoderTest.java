@@ -22,9 +22,16 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.context.support.GenericApplicationContext;
 
 class RowDecoderTest {
-  private final RowDecoder decoder = new RowDecoder(List.of());
+  private final RowDecoder decoder = new RowDecoder(List.of(), createContext());
+
+  private static GenericApplicationContext createContext() {
+    var context = new GenericApplicationContext();
+    context.refresh();
+    return context;
+  }
 
   static final class Account {
     private boolean isActive;
