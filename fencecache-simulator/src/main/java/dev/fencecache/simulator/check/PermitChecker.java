@@ -1,6 +1,5 @@
 package dev.fencecache.simulator.check;
 
-import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.simulatedruntime.database.CommittedWrite;
@@ -23,8 +22,11 @@ public final class PermitChecker {
    * @param writes the last one is to a key that no other transaction names, and so marks the commit
    */
   public record Edit(Permit permit, long drawStartNanos, long drawEndNanos, List<Write> writes) {
-    Key getMarkerKey() {
-      return writes.getLast().key();
+    /** A restore records deletes of the keys that it loses, which are not commits of this edit. */
+    List<CommittedWrite> findMarkers(SimulatedHistory history) {
+      return history.getWrites(writes.getLast().key()).stream()
+          .filter(write -> write.value() != null)
+          .toList();
     }
   }
 
@@ -51,23 +53,21 @@ public final class PermitChecker {
     for (SimulatedHistory history : answers.getHistories()) {
       var editsByCommit = new HashMap<Commit, Edit>();
       for (Edit edit : edits) {
-        history
-            .getWrites(edit.getMarkerKey())
-            .forEach(marker -> editsByCommit.put(Commit.of(marker), edit));
+        edit.findMarkers(history).forEach(marker -> editsByCommit.put(Commit.of(marker), edit));
       }
       edits.forEach(edit -> checkEdit(edit, history, editsByCommit));
     }
   }
 
   private void checkEdit(Edit edit, SimulatedHistory history, Map<Commit, Edit> editsByCommit) {
-    List<CommittedWrite> markers = history.getWrites(edit.getMarkerKey());
+    List<CommittedWrite> markers = edit.findMarkers(history);
     if (markers.isEmpty()) {
       return;
     }
     if (markers.size() > 1) {
       throw createViolation(edit, "has commit_count=" + markers.size());
     }
-    if (answers.getHistory(edit.permit.historyId()).getWrites(edit.getMarkerKey()).isEmpty()) {
+    if (edit.findMarkers(answers.getHistory(edit.permit.historyId())).isEmpty()) {
       throw createViolation(edit, "has committed in the later historyId=" + history.getHistoryId());
     }
     Commit commit = Commit.of(markers.getFirst());
