@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.Placement;
 import dev.fencecache.core.cluster.ReadPolicy;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.cluster.SharedSettings;
-import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.simulatedruntime.SimulatedNetwork;
@@ -66,9 +66,7 @@ final class FakeCluster {
 
   /** Returns the cache node at {@code rank} in the preference list of {@code key}. */
   FakeNode getOwner(String key, int rank) {
-    var assignment = new SlotAssignment(membership);
-    int index = assignment.getPreferenceList(Key.of(key).getSlot())[rank];
-    return getNode(assignment.getCacheNodes().get(index).id());
+    return getNode(Placement.of(membership).getNode(Key.of(key).getSlot(), rank).id());
   }
 
   <T extends Message> List<T> listReceived(Class<T> type) {

@@ -2,7 +2,7 @@ package dev.fencecache.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.core.cluster.SlotAssignment;
+import dev.fencecache.core.cluster.Placement;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.message.CacheMessage;
@@ -21,7 +21,7 @@ class WarmUpTest {
 
   private final FakeCluster cluster = new FakeCluster();
   private final FenceCacheClient client = cluster.startClient();
-  private final SlotSet ownedSlots = new SlotAssignment(cluster.membership).findSlots(NODE_ID, 1);
+  private final SlotSet ownedSlots = Placement.of(cluster.membership).findOwnedSlots(NODE_ID);
   private final List<String> keys =
       IntStream.iterate(0, index -> index + 1)
           .mapToObj(index -> "key:" + index)

@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.read.ReadOutcome;
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Placement;
 import dev.fencecache.core.cluster.Role;
-import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.message.FeedMessage;
 import dev.fencecache.core.runtime.InjectedFaults;
@@ -14,7 +15,6 @@ import dev.fencecache.simulator.cluster.CheckedSession;
 import dev.fencecache.simulator.cluster.ClusterPlan;
 import dev.fencecache.simulator.cluster.DatabaseKind;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -184,11 +184,12 @@ class FeedTest {
 
   @Test
   void pushesValuesAgainSoonAfterBothCopiesRestart() {
-    var assignment = new SlotAssignment(scenario.cluster.getMembership());
+    var placement = Placement.of(scenario.cluster.getMembership());
     Runnable restart =
         scenario.faults.crashProcesses(
-            Arrays.stream(assignment.getPreferenceList(Scenario.KEY.getSlot()), 0, 2)
-                .mapToObj(index -> assignment.getCacheNodes().get(index).id())
+            placement.listTrackers(Scenario.KEY.getSlot()).stream()
+                .limit(2)
+                .map(Member::id)
                 .toList());
     measureLocalShare(1);
     restart.run();

@@ -2,8 +2,8 @@ package dev.fencecache.benchmarks.relay;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.Placement;
 import dev.fencecache.core.cluster.Role;
-import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Receipt;
@@ -119,10 +119,10 @@ public final class RelayBenchmark implements AutoCloseable {
         IntStream.range(0, subscriberCount)
             .mapToObj(index -> new Member("cache-" + index, Role.CACHE, "", 0))
             .toList();
-    var assignment = new SlotAssignment(createMembership(cacheNodes));
+    var placement = Placement.of(createMembership(cacheNodes));
     for (int index = 0; index < subscriberCount; index++) {
       NettyRuntime runtime = threads.get(index % threads.size());
-      SlotSet slots = assignment.findSlots(cacheNodes.get(index).id(), COPY_COUNT);
+      SlotSet slots = placement.findStoredSlots(cacheNodes.get(index).id());
       long historyId = primary.call(() -> database.getState().historyId());
       var listener = new CountingSubscriber(receivedRecords);
       runtime.call(() -> new StreamSubscriber(runtime, List.of(relay), historyId, slots, listener));

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.Placement;
 import dev.fencecache.core.cluster.Role;
-import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
@@ -44,7 +44,7 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
 
   private final NettyRuntime runtime;
   private final Membership membership;
-  private final SlotAssignment assignment;
+  private final Placement placement;
   // Confined to the event loop.
   private final Map<Member, Connection> connections = new HashMap<>();
   private final long historyId;
@@ -54,13 +54,13 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
     runtime =
         new NettyRuntime("protocol-client", deployment.createTransportSettings(Permission.COMMIT));
     membership = deployment.config().toMembership();
-    assignment = new SlotAssignment(membership);
+    placement = Placement.of(membership);
     historyId = probePrimary().historyId();
   }
 
   /** Returns the cache node that holds {@code key}. */
   Member findOwner(Key key) {
-    return assignment.getCacheNodes().get(assignment.getPreferenceList(key.getSlot())[0]);
+    return placement.getOwner(key.getSlot());
   }
 
   LogPosition probePrimary() {

@@ -26,16 +26,7 @@ public record Membership(long version, List<Member> members, int copyCount) {
   public Membership {
     members = List.copyOf(members);
 
-    Limits.checkRange("copy_count", copyCount, 1, SlotAssignment.MAX_PREFERENCE_COUNT);
-  }
-
-  /**
-   * Returns how many nodes at the head of a slot's preference list apply its invalidations. Those
-   * beyond {@code copyCount} keep only fences, so that lagging replicas can fill them once they
-   * take over.
-   */
-  public int getTrackingCount() {
-    return Math.min(copyCount + 2, SlotAssignment.MAX_PREFERENCE_COUNT);
+    Limits.checkRange("copy_count", copyCount, 1, Placement.MAX_PREFERENCE_COUNT);
   }
 
   public Membership withVersion(long newVersion) {

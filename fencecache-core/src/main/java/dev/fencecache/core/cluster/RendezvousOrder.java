@@ -28,8 +28,7 @@ final class RendezvousOrder {
   int findNode(int slot, int rank) {
     if (prefixes[slot] == null || rank >= prefixes[slot].length) {
       prefixes[slot] =
-          computePrefix(
-              slot, Math.min(idHashes.length, 2 * rank + SlotAssignment.MAX_PREFERENCE_COUNT));
+          computePrefix(slot, Math.min(idHashes.length, 2 * rank + Placement.MAX_PREFERENCE_COUNT));
     }
     return prefixes[slot][rank];
   }

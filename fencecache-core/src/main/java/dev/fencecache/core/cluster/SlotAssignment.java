@@ -1,23 +1,17 @@
 package dev.fencecache.core.cluster;
 
 import dev.fencecache.core.data.Key;
-import dev.fencecache.core.data.SlotSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Each slot's preference list of cache nodes, as a function of the membership. It is rendezvous
- * hashing with bounded loads: nodes keep and own nearly equal numbers of slots, and a change of the
- * member list moves few copies. Immutable; construction takes milliseconds.
+ * Computes each slot's preference list by rendezvous hashing with bounded loads: nodes keep and own
+ * nearly equal numbers of slots, and a change of the member list moves few copies.
  */
-public final class SlotAssignment {
-  public static final int MAX_PREFERENCE_COUNT = 8;
-
+final class SlotAssignment {
   /** A tighter bound on a node's copies would move more of them when a node joins or leaves. */
   private static final double MAX_LOAD_RATIO = 1.03;
 
@@ -25,61 +19,29 @@ public final class SlotAssignment {
 
   private record Copy(int slot, long score) {}
 
-  // Memberships with the same cache nodes share one table.
-  private static final AtomicReference<@Nullable SlotAssignment> LATEST = new AtomicReference<>();
-
   private final List<Member> cacheNodes;
   private final int copyCount;
   private final int[][] preferenceLists;
 
-  public SlotAssignment(Membership membership) {
-    cacheNodes = membership.getMembers(Role.CACHE);
-    copyCount = Math.min(membership.copyCount(), cacheNodes.size());
-    SlotAssignment previous = LATEST.get();
-    if (previous != null
-        && previous.copyCount == copyCount
-        && previous.cacheNodes.equals(cacheNodes)) {
-      preferenceLists = previous.preferenceLists;
-      return;
-    }
-    preferenceLists = new int[Key.SLOT_COUNT][Math.min(MAX_PREFERENCE_COUNT, cacheNodes.size())];
+  private SlotAssignment(List<Member> cacheNodes, int copyCount) {
+    this.cacheNodes = cacheNodes;
+    this.copyCount = copyCount;
+    preferenceLists =
+        new int[Key.SLOT_COUNT][Math.min(Placement.MAX_PREFERENCE_COUNT, cacheNodes.size())];
+  }
+
+  /** Returns indexes into {@code cacheNodes} for each slot, most preferred first. */
+  static int[][] computePreferenceLists(List<Member> cacheNodes, int copyCount) {
+    var assignment = new SlotAssignment(cacheNodes, copyCount);
     if (!cacheNodes.isEmpty()) {
-
       var order = new RendezvousOrder(cacheNodes);
-      BitSet[] storedSlots = assignCopies(order);
+      BitSet[] storedSlots = assignment.assignCopies(order);
       for (int slot = 0; slot < Key.SLOT_COUNT; slot++) {
-        fillPreferenceList(slot, order, storedSlots);
+        assignment.fillPreferenceList(slot, order, storedSlots);
       }
-      balanceOwners();
-      LATEST.set(this);
+      assignment.balanceOwners();
     }
-  }
-
-  public List<Member> getCacheNodes() {
-    return cacheNodes;
-  }
-
-  /**
-   * Returns indexes into {@link #getCacheNodes}, most preferred first. The array must not be
-   * modified.
-   */
-  public int[] getPreferenceList(int slot) {
-    return preferenceLists[slot];
-  }
-
-  /** Returns the slots that have {@code nodeId} among their first {@code rankCount} nodes. */
-  public SlotSet findSlots(String nodeId, int rankCount) {
-    int nodeIndex = cacheNodes.stream().map(Member::id).toList().indexOf(nodeId);
-    return SlotSet.select(
-        slot -> {
-          int[] nodes = preferenceLists[slot];
-          for (int rank = 0; rank < Math.min(rankCount, nodes.length); rank++) {
-            if (nodes[rank] == nodeIndex) {
-              return true;
-            }
-          }
-          return false;
-        });
+    return assignment.preferenceLists;
   }
 
   /**

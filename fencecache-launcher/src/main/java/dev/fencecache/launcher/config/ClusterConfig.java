@@ -8,9 +8,9 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.Placement;
 import dev.fencecache.core.cluster.ReadPolicy;
 import dev.fencecache.core.cluster.Role;
-import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.server.admin.Json;
 import dev.fencecache.server.cache.entries.EntryStore;
@@ -69,7 +69,7 @@ public record ClusterConfig(
 
   public ClusterConfig {
     Limits.checkRange("format_version", formatVersion, 1, FORMAT_VERSION);
-    Limits.checkRange("copy_count", copyCount, 1, SlotAssignment.MAX_PREFERENCE_COUNT);
+    Limits.checkRange("copy_count", copyCount, 1, Placement.MAX_PREFERENCE_COUNT);
     Limits.checkRange("primary_reads_per_s", primaryReadsPerS, 1, Integer.MAX_VALUE);
     Limits.checkRange("replica_reads_per_s", replicaReadsPerS, 1, Integer.MAX_VALUE);
     Limits.checkRange("cache_memory", cacheMemory.byteCount(), 2048, EntryStore.MAX_MEMORY_BYTES);

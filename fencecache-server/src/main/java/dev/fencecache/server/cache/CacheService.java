@@ -1,7 +1,7 @@
 package dev.fencecache.server.cache;
 
 import dev.fencecache.core.cluster.Membership;
-import dev.fencecache.core.cluster.SlotAssignment;
+import dev.fencecache.core.cluster.Placement;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
@@ -122,15 +122,13 @@ final class CacheService {
 
   void applyMembership(Membership membership, boolean copyFromPeers) {
     repairer.updateMembership(membership);
-    var assignment = new SlotAssignment(membership);
-    SlotSet trackedSlots = assignment.findSlots(context.getNodeId(), membership.getTrackingCount());
-    SlotSet storedSlots = assignment.findSlots(context.getNodeId(), membership.copyCount());
-    follower.trackSlots(membership, trackedSlots);
-    feed.applyMembership(membership, assignment);
+    var placement = Placement.of(membership);
+    follower.trackSlots(membership, placement.findTrackedSlots(context.getNodeId()));
+    feed.applyPlacement(placement);
     if (copyFromPeers) {
-      refill.updateSlots(assignment, trackedSlots, storedSlots);
+      refill.updateSlots(placement);
     } else {
-      refill.startWithEmptySlots(trackedSlots, storedSlots);
+      refill.startWithEmptySlots(placement);
     }
   }
 

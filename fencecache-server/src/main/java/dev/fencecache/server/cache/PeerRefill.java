@@ -1,7 +1,7 @@
 package dev.fencecache.server.cache;
 
 import dev.fencecache.core.cluster.Member;
-import dev.fencecache.core.cluster.SlotAssignment;
+import dev.fencecache.core.cluster.Placement;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SlotSet;
@@ -98,19 +98,19 @@ final class PeerRefill {
   /**
    * Queues the slots that are new in either set, beginning with those that readers ask this node
    * for first.
-   *
-   * @param newStoredSlots the subset of {@code newTrackedSlots} whose entries this node keeps
    */
-  void updateSlots(SlotAssignment assignment, SlotSet newTrackedSlots, SlotSet newStoredSlots) {
-    SlotSet preferredSlots = assignment.findSlots(context.getNodeId(), 1);
+  void updateSlots(Placement placement) {
+    SlotSet newTrackedSlots = placement.findTrackedSlots(context.getNodeId());
+    SlotSet newStoredSlots = placement.findStoredSlots(context.getNodeId());
+    SlotSet preferredSlots = placement.findOwnedSlots(context.getNodeId());
     var otherCopies = new ArrayList<SlotCopy>();
     for (int slot : newTrackedSlots.toArray()) {
       boolean withEntries = newStoredSlots.contains(slot) && !storedSlots.contains(slot);
 
-      if ((withEntries || !trackedSlots.contains(slot)) && assignment.getCacheNodes().size() > 1) {
+      if ((withEntries || !trackedSlots.contains(slot)) && placement.getCacheNodes().size() > 1) {
         pendingSlots.set(slot);
         (preferredSlots.contains(slot) ? queue : otherCopies)
-            .add(new SlotCopy(slot, withEntries ? Content.ENTRIES : Content.FENCES, assignment));
+            .add(new SlotCopy(slot, withEntries ? Content.ENTRIES : Content.FENCES, placement));
       }
     }
     queue.addAll(otherCopies);
@@ -122,14 +122,14 @@ final class PeerRefill {
     concurrency = Math.max(MIN_CONCURRENCY, queue.size() / SLOTS_PER_CONCURRENT_COPY);
     lastReplyNanos = context.getClock().readNanos();
     pendingRefreshCount++;
-    context.schedule(RECONNECT_NANOS, () -> refreshFences(assignment));
+    context.schedule(RECONNECT_NANOS, () -> refreshFences(placement));
     startCopies();
   }
 
   /** Puts the slots of the first membership in service without copying them. */
-  void startWithEmptySlots(SlotSet newTrackedSlots, SlotSet newStoredSlots) {
-    trackedSlots = newTrackedSlots;
-    storedSlots = newStoredSlots;
+  void startWithEmptySlots(Placement placement) {
+    trackedSlots = placement.findTrackedSlots(context.getNodeId());
+    storedSlots = placement.findStoredSlots(context.getNodeId());
     starting = false;
   }
 
@@ -139,13 +139,13 @@ final class PeerRefill {
     caller.cancelCalls();
   }
 
-  private void refreshFences(SlotAssignment assignment) {
+  private void refreshFences(Placement placement) {
     if (--pendingRefreshCount > 0 || closed) {
       return;
     }
     for (int slot : trackedSlots.toArray()) {
       if (earlySlots.get(slot)) {
-        queue.addFirst(new SlotCopy(slot, Content.NEWER_FENCES, assignment));
+        queue.addFirst(new SlotCopy(slot, Content.NEWER_FENCES, placement));
       }
     }
     earlySlots.clear();
@@ -174,21 +174,20 @@ final class PeerRefill {
   private final class SlotCopy {
     private final int slot;
     private final Content content;
-    private final SlotAssignment assignment;
+    private final Placement placement;
     private int nextRank;
 
-    SlotCopy(int slot, Content content, SlotAssignment assignment) {
+    SlotCopy(int slot, Content content, Placement placement) {
       this.slot = slot;
       this.content = content;
-      this.assignment = assignment;
+      this.placement = placement;
     }
 
     void tryNextSource() {
-      int[] nodeIndexes = assignment.getPreferenceList(slot);
       // This node has one of the ranks.
-      while (nextRank < Math.min(nodeIndexes.length, MAX_SOURCE_COUNT + 1)
+      while (nextRank < Math.min(placement.getRankCount(), MAX_SOURCE_COUNT + 1)
           && shouldContinueRefill()) {
-        Member source = assignment.getCacheNodes().get(nodeIndexes[nextRank++]);
+        Member source = placement.getNode(slot, nextRank++);
         if (!source.id().equals(context.getNodeId()) && !skippedSources.contains(source)) {
           callSource(
               source,
@@ -242,8 +241,7 @@ final class PeerRefill {
         return 0;
       }
       var page = (CacheMessage.SlotEntries) reply;
-      Member owner = assignment.getCacheNodes().get(assignment.getPreferenceList(slot)[0]);
-      boolean requested = owner.id().equals(context.getNodeId());
+      boolean requested = placement.getOwner(slot).id().equals(context.getNodeId());
       page.entries().forEach(entry -> state.fillEntry(entry.key(), entry.answer(), requested));
       return page.nextCursor();
     }

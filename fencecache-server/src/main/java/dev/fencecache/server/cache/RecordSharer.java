@@ -2,7 +2,7 @@ package dev.fencecache.server.cache;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
-import dev.fencecache.core.cluster.SlotAssignment;
+import dev.fencecache.core.cluster.Placement;
 import dev.fencecache.core.data.SlotRecords;
 import dev.fencecache.core.link.PeerLink;
 import dev.fencecache.core.message.CacheMessage;
@@ -21,19 +21,16 @@ final class RecordSharer {
 
   private final NodeContext context;
   private final Map<Member, PeerLink> links = new LinkedHashMap<>();
-  private SlotAssignment assignment;
-  private int trackingCount;
+  private Placement placement;
   private @Nullable Timer idleTimer;
 
   RecordSharer(NodeContext context, Membership membership) {
     this.context = context;
-    assignment = new SlotAssignment(membership);
-    trackingCount = membership.getTrackingCount();
+    placement = Placement.of(membership);
   }
 
   void updateMembership(Membership membership) {
-    assignment = new SlotAssignment(membership);
-    trackingCount = membership.getTrackingCount();
+    placement = Placement.of(membership);
     closeLinks();
   }
 
@@ -41,9 +38,7 @@ final class RecordSharer {
   void shareRecords(long historyId, List<SlotRecords> results) {
     var resultsByNode = new LinkedHashMap<Member, List<SlotRecords>>();
     for (SlotRecords result : results) {
-      int[] nodeIndexes = assignment.getPreferenceList(result.getSlot());
-      for (int rank = 0; rank < Math.min(trackingCount, nodeIndexes.length); rank++) {
-        Member node = assignment.getCacheNodes().get(nodeIndexes[rank]);
+      for (Member node : placement.listTrackers(result.getSlot())) {
         if (!node.id().equals(context.getNodeId())) {
           resultsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(result);
         }

@@ -5,7 +5,7 @@ import static dev.fencecache.server.cache.CacheFixture.SAME_SLOT_KEYS;
 import static dev.fencecache.server.cache.CacheFixture.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.core.cluster.SlotAssignment;
+import dev.fencecache.core.cluster.Placement;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.SlotSet;
@@ -89,7 +89,7 @@ class PeerRefillTest {
 
     assertThat(Arrays.stream(findServedSlots(node).toArray()))
         .isNotEmpty()
-        .allMatch(new SlotAssignment(fixture.membership).findSlots("cache-2", 1)::contains);
+        .allMatch(Placement.of(fixture.membership).findOwnedSlots("cache-2")::contains);
   }
 
   @Test

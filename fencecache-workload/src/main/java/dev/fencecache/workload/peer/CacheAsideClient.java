@@ -2,7 +2,7 @@ package dev.fencecache.workload.peer;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
-import dev.fencecache.core.cluster.SlotAssignment;
+import dev.fencecache.core.cluster.Placement;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
@@ -52,7 +52,7 @@ final class CacheAsideClient implements SystemClient {
   private final KeyFormat keyFormat;
   private final ValueFormat valueFormat;
   private final Duration timeout;
-  private final SlotAssignment assignment;
+  private final Placement placement;
   private final CacheServers servers;
   private final Map<Key, CompletableFuture<byte[]>> loads = new ConcurrentHashMap<>();
   private final Counter localHitCounter;
@@ -73,7 +73,7 @@ final class CacheAsideClient implements SystemClient {
     this.keyFormat = new KeyFormat(workload.keyspace().keyFormat());
     this.valueFormat = ValueFormat.selectFormat(workload.keyspace());
     this.timeout = workload.getTimeout();
-    this.assignment = new SlotAssignment(new Membership(0, cacheServers, 1));
+    this.placement = Placement.of(new Membership(0, cacheServers, 1));
     localHitCounter = runtime.getMetrics().getCounter("reads_total", "result", "near_hit");
     hitCounter = runtime.getMetrics().getCounter("reads_total", "result", "hit");
     missCounter = runtime.getMetrics().getCounter("reads_total", "result", "miss");
@@ -192,7 +192,7 @@ final class CacheAsideClient implements SystemClient {
   }
 
   private int findServerIndex(Key key) {
-    return assignment.getPreferenceList(key.getSlot())[0];
+    return placement.getNodeIndex(key.getSlot(), 0);
   }
 
   private static byte[] encodeEntry(Answer answer) {

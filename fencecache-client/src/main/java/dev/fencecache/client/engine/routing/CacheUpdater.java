@@ -61,7 +61,7 @@ public final class CacheUpdater {
       filledNode.sendMessage(leaseFill);
     }
     var fill = new CacheMessage.Fill(key, CacheMessage.NO_LEASE, answer);
-    int remainingCopyCount = router.getMembership().copyCount();
+    int remainingCopyCount = router.getPlacement().getCopyCount();
     for (Peer node : router.getPreferenceList(key)) {
       // An earlier rank that has restarted still needs the answer, for when the key returns to it.
       if (grant.deferrable() && node.equals(filledNode)) {
@@ -91,7 +91,7 @@ public final class CacheUpdater {
                 new SignedAnswer(
                     receipt.toAnswer(index, write), reply.answerSignatures().get(index)))
             : null;
-    int remainingCopyCount = router.getMembership().copyCount();
+    int remainingCopyCount = router.getPlacement().getCopyCount();
     Peer[] nodes = router.getPreferenceList(write.key());
     int servingRank = router.selectRank(write.key(), 0);
     for (int rank = 0; rank < nodes.length; rank++) {
@@ -108,7 +108,7 @@ public final class CacheUpdater {
         node.deferMessage(message);
       } else if (keepsValue) {
         node.deferMessage(message, OTHER_COPY_DELAY_NANOS);
-      } else if (rank < router.getMembership().getTrackingCount()) {
+      } else if (rank < router.getPlacement().getTrackerCount()) {
         node.deferMessage(message, FENCES_ONLY_DELAY_NANOS);
       }
     }

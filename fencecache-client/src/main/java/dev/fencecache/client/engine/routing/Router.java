@@ -3,8 +3,8 @@ package dev.fencecache.client.engine.routing;
 import dev.fencecache.client.engine.loop.DeadlineQueue;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.Placement;
 import dev.fencecache.core.cluster.Role;
-import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.link.PrimaryLocator;
@@ -45,7 +45,7 @@ public final class Router {
   private final ReadBatcher batcher;
   private final Map<Member, Peer> peers = new LinkedHashMap<>();
   private Membership membership = Membership.EMPTY;
-  private SlotAssignment assignment = new SlotAssignment(Membership.EMPTY);
+  private Placement placement = Placement.of(Membership.EMPTY);
   private Peer[][] preferenceLists = new Peer[Key.SLOT_COUNT][];
 
   private Peer[] cacheNodes = {};
@@ -71,6 +71,10 @@ public final class Router {
     return membership;
   }
 
+  Placement getPlacement() {
+    return placement;
+  }
+
   public HedgeBudget getHedgeBudget() {
     return hedgeBudget;
   }
@@ -81,10 +85,10 @@ public final class Router {
 
   public void updateMembership(Membership newMembership) {
     membership = newMembership;
-    assignment = new SlotAssignment(newMembership);
+    placement = Placement.of(newMembership);
     preferenceLists = new Peer[Key.SLOT_COUNT][];
 
-    cacheNodes = assignment.getCacheNodes().stream().map(this::connectPeer).toArray(Peer[]::new);
+    cacheNodes = placement.getCacheNodes().stream().map(this::connectPeer).toArray(Peer[]::new);
     batcher.setNodes(cacheNodes);
     replicas =
         newMembership.getMembers(Role.REPLICA).stream()
@@ -137,10 +141,9 @@ public final class Router {
 
   public Peer[] getPreferenceList(int slot) {
     if (preferenceLists[slot] == null) {
-      int[] indexes = assignment.getPreferenceList(slot);
-      Peer[] nodes = new Peer[indexes.length];
+      Peer[] nodes = new Peer[placement.getRankCount()];
       for (int rank = 0; rank < nodes.length; rank++) {
-        nodes[rank] = cacheNodes[indexes[rank]];
+        nodes[rank] = cacheNodes[placement.getNodeIndex(slot, rank)];
       }
       preferenceLists[slot] = nodes;
     }
@@ -180,7 +183,7 @@ public final class Router {
    * {@link #NO_RANK}.
    */
   public int findResponsiveCopy(Peer[] nodes, int excludedRanks) {
-    for (int rank = 0; rank < Math.min(membership.copyCount(), nodes.length); rank++) {
+    for (int rank = 0; rank < placement.getCopyCount(); rank++) {
       if ((excludedRanks & (1 << rank)) == 0
           && nodes[rank].isResponsive()
           && !nodes[rank].mayLackDeletes()) {
@@ -193,7 +196,7 @@ public final class Router {
   /** Returns the node to which a read for {@code target}, one of the key's nodes, is sent. */
   public Peer selectFirstHop(Key key, Peer target) {
     int rank = Arrays.asList(getPreferenceList(key)).indexOf(target);
-    return batcher.selectFirstHop(assignment.getPreferenceList(key.getSlot())[rank]);
+    return batcher.selectFirstHop(placement.getNodeIndex(key.getSlot(), rank));
   }
 
   public HedgeDelay getReplicaHedgeDelay() {
@@ -232,11 +235,11 @@ public final class Router {
   }
 
   private double computeRankCost(int rank) {
-    int copyCount = membership.copyCount();
+    int copyCount = placement.getCopyCount();
     if (rank < copyCount) {
       return Math.min(rank, 1) * OTHER_COPY_COST;
     }
-    return (rank < membership.getTrackingCount() ? FENCES_ONLY_COST : UNTRACKED_COST)
+    return (rank < placement.getTrackerCount() ? FENCES_ONLY_COST : UNTRACKED_COST)
         + (rank - copyCount) * OTHER_COPY_COST / 2;
   }
 

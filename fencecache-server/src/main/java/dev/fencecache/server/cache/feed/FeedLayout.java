@@ -1,10 +1,7 @@
 package dev.fencecache.server.cache.feed;
 
 import dev.fencecache.core.cluster.Member;
-import dev.fencecache.core.cluster.Membership;
-import dev.fencecache.core.cluster.SlotAssignment;
-import dev.fencecache.core.data.Key;
-import java.util.Arrays;
+import dev.fencecache.core.cluster.Placement;
 import java.util.List;
 
 /**
@@ -15,18 +12,11 @@ import java.util.List;
  */
 record FeedLayout(List<Member> nodes, int[] ranks, int copyCount, int storedSlotCount) {
 
-  static FeedLayout of(Membership membership, SlotAssignment assignment, String nodeId) {
-    int[] ranks = new int[Key.SLOT_COUNT];
-    Arrays.fill(ranks, -1);
-    for (int rank = membership.getTrackingCount() - 1; rank >= 0; rank--) {
-      for (int slot : assignment.findSlots(nodeId, rank + 1).toArray()) {
-        ranks[slot] = rank;
-      }
-    }
+  static FeedLayout of(Placement placement, String nodeId) {
     return new FeedLayout(
-        assignment.getCacheNodes(),
-        ranks,
-        membership.copyCount(),
-        assignment.findSlots(nodeId, membership.copyCount()).size());
+        placement.getCacheNodes(),
+        placement.findRanks(nodeId),
+        placement.getCopyCount(),
+        placement.findStoredSlots(nodeId).size());
   }
 }

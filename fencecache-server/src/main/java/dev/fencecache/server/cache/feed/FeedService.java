@@ -1,7 +1,6 @@
 package dev.fencecache.server.cache.feed;
 
-import dev.fencecache.core.cluster.Membership;
-import dev.fencecache.core.cluster.SlotAssignment;
+import dev.fencecache.core.cluster.Placement;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestError;
@@ -41,8 +40,8 @@ public final class FeedService {
     this.readListener = readListener;
   }
 
-  public void applyMembership(Membership membership, SlotAssignment assignment) {
-    layout = () -> FeedLayout.of(membership, assignment, context.getNodeId());
+  public void applyPlacement(Placement placement) {
+    layout = () -> FeedLayout.of(placement, context.getNodeId());
     if (feed != null) {
       feed.setLayout(layout.get());
     }
