@@ -6,7 +6,8 @@
  * collection of its summary. A receipt has the version that reads return.
  *
  * SQL writers and commits, with or without a permit, at READ COMMITTED or with one snapshot, run
- * between any two steps of each other and of the cleanup. A crash sets the sequence back.
+ * between any two steps of each other and of the cleanup. A commit names the key, or writes it through
+ * a trigger or cascade. A crash sets the sequence back.
  */
 #include "include/choice.pml"
 
@@ -81,9 +82,21 @@ inline clear_results() {
 #endif
 #define IS_REFUSED (permit != NO_PERMIT && (IS_EXPIRED || permits[permit] < key_edit_number))
 
+#ifdef MUTANT_CASCADE_NOT_COMPARED
+#define IS_COMPARED !is_indirect
+#else
+#define IS_COMPARED true
+#endif
+
+#ifdef MUTANT_CASCADE_KEY_NOT_LOCKED
+#define LOCKS_KEY (!is_indirect || holds_key)
+#else
+#define LOCKS_KEY true
+#endif
+
 active [2] proctype write_key() {
   byte permit, number, count, earlier_permits;
-  bool is_commit, has_one_snapshot, saw_row, is_delete, holds_row, holds_key;
+  bool is_commit, is_indirect, has_one_snapshot, saw_row, is_delete, holds_row, holds_key;
 end:
   do
   :: atomic {
@@ -94,6 +107,7 @@ end:
        :: skip
        :: is_commit = true
        :: is_commit = true; choose_value(permit, 0, PERMIT_COUNT - 1)
+       :: INDIRECT_WRITES -> is_commit = true; is_indirect = true; choose_value(permit, 0, PERMIT_COUNT - 1)
        fi;
        if
        :: is_commit && ONE_SNAPSHOT -> has_one_snapshot = true; saw_row = is_present
@@ -112,7 +126,9 @@ end:
        :: else
        fi;
        if
-       :: IS_REFUSED -> assert(IS_EXPIRED || (overtaken & PERMIT_BIT)); goto finish
+       /* With one snapshot, the comparison after an indirect write sees this state. */
+       :: IS_REFUSED && (!is_indirect || (has_one_snapshot && IS_COMPARED)) ->
+          assert(IS_EXPIRED || (overtaken & PERMIT_BIT)); goto finish
        :: else
        fi;
        clear_results()
@@ -128,7 +144,7 @@ end:
           goto finish
 #else
           if
-          :: !is_commit -> goto finish
+          :: !is_commit || is_indirect -> goto finish
           :: else
           fi
 #endif
@@ -161,10 +177,10 @@ end:
 #ifdef MUTANT_SNAPSHOT_IGNORES_KEY_LOCK
        :: saw_row && (missed_row & SELF) -> goto finish
 #else
-       :: (saw_row && (missed_row & SELF)) || (has_one_snapshot && (missed_key_lock & SELF)) -> goto finish
+       :: (saw_row && (missed_row & SELF)) || (has_one_snapshot && LOCKS_KEY && (missed_key_lock & SELF)) -> goto finish
 #endif
 #ifndef MUTANT_PERMIT_NOT_RECHECKED
-       :: !has_one_snapshot && IS_REFUSED -> goto finish
+       :: !has_one_snapshot && IS_COMPARED && IS_REFUSED -> goto finish
 #endif
        :: else -> count = (has_one_snapshot -> count : key_count)
        fi;
@@ -210,7 +226,7 @@ finish:
        is_row_locked = is_row_locked && !holds_row;
        is_key_locked = is_key_locked && !holds_key;
        permit = 0; number = 0; count = 0; earlier_permits = 0;
-       is_commit = false; has_one_snapshot = false; saw_row = false;
+       is_commit = false; is_indirect = false; has_one_snapshot = false; saw_row = false;
        is_delete = false; holds_row = false; holds_key = false;
        clear_results()
      }

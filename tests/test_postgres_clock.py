@@ -1,8 +1,8 @@
-import contextlib
-
+import pytest
 import redis
-from harness import Cluster, Database, expect_failure
+from harness import Cluster, Database
 from harness.gateway import put_value
+from test_promotion import retry_call
 
 # Replaces clock_timestamp() in this database. Every transaction sees a sequence's value at once.
 CLOCK_SQL = """
@@ -19,19 +19,25 @@ CREATE FUNCTION overwrite_title() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
   UPDATE product SET title = 'abandoned' WHERE id = 0;
   RETURN NULL;
 END $$;
-CREATE TRIGGER overwrite_title AFTER INSERT ON product FOR EACH ROW WHEN (NEW.id = 2) EXECUTE FUNCTION overwrite_title()
+CREATE TRIGGER overwrite_title AFTER UPDATE ON product FOR EACH ROW WHEN (NEW.title = 'blocked')
+  EXECUTE FUNCTION overwrite_title()
 """
 
 
-@expect_failure(
-    "the attempt's deadline is a time of the server's wall clock, which steps back by less than its run time",
-    is_race=True)
-def test_timed_out_commit_keeps_later_write_after_backward_clock_step(database: Database, cluster: Cluster) -> None:
+@pytest.mark.parametrize("has_permit", [True, False])
+def test_timed_out_commit_keeps_later_write_after_backward_clock_step(
+    database: Database, cluster: Cluster, has_permit: bool
+) -> None:
     database.run_sql(CLOCK_SQL)
     database.run_sql(TABLE_SQL)
     database.serve_table("product", cluster)
-    with contextlib.suppress(redis.ResponseError):
-        put_value(cluster.connect_gateway(), "product:2", "{}")
+    connection = cluster.connect_gateway()
+    version = retry_call(cluster, lambda gateway: put_value(gateway, "product:2", '{"title":"initial"}'))
+    with pytest.raises(redis.ResponseError):
+        if has_permit:
+            put_value(connection, "product:2", '{"title":"blocked"}')
+        else:
+            connection.execute_command("DB.PUT", "product:2", '{"title":"blocked"}', "IFVERSION", version)
 
     database.run_sql("UPDATE product SET title = 'later' WHERE id = 0")
     # Waits until the attempt's transaction has ended.

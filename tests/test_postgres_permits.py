@@ -1,12 +1,11 @@
 """Permits on PostgreSQL tables whose writes have effects on other rows."""
 
 import redis
-from harness import Cluster, Database, expect_failure
+from harness import Cluster, Database
 from harness.gateway import delete_row, draw_permit, put_value
 from test_promotion import retry_call
 
 
-@expect_failure("a permit is compared only with the edits of the rows that its write names")
 def test_cascade_of_delayed_delete_keeps_later_edit(database: Database, cluster: Cluster) -> None:
     database.run_sql("""
         CREATE TABLE category (id int PRIMARY KEY, parent_id int REFERENCES category ON DELETE CASCADE);

@@ -18,6 +18,9 @@ final class CommitFailure {
    */
   static final String SUPERSEDED_STATE = "40F01";
 
+  /** A trigger or cascade of the only transaction wrote a row that has a later edit. */
+  static final String SUPERSEDED_INDIRECT_WRITE_STATE = "40F02";
+
   /**
    * Data exceptions, constraints, generated columns, size limits, and the syntax errors with which
    * types such as tsvector reject input.

@@ -1,5 +1,6 @@
 package dev.fencecache.postgres;
 
+import dev.fencecache.core.data.CommitRefusals;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestId;
@@ -11,7 +12,6 @@ import dev.fencecache.postgres.jdbc.IsolationLevel;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
 import java.nio.charset.StandardCharsets;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -102,7 +102,6 @@ final class CommitQueue {
   private final SqlExecutor executor;
   private final CatalogCache catalogCache;
   private final Duration requestRetention;
-  private final ServerClock serverClock;
 
   /** In the order of arrival. */
   private final Set<Entry> entries = new LinkedHashSet<>();
@@ -126,7 +125,6 @@ final class CommitQueue {
     this.executor = executor;
     this.catalogCache = catalogCache;
     this.requestRetention = requestRetention;
-    this.serverClock = new ServerClock(context.getClock());
     this.groupStartNanos = context.getClock().readNanos();
   }
 
@@ -182,11 +180,14 @@ final class CommitQueue {
                 entry ->
                     !entry.isRunning
                         && (nowNanos - entry.queuedAtNanos > MAX_QUEUE_TIME.toNanos()
-                            || entry.commit.isExpired()))
+                            || entry.commit.isExpired()
+                            || entry.commit.isLate()))
             .toList();
     for (Entry entry : overdueEntries) {
       if (entry.commit.isExpired()) {
         entry.commit.fail(ErrorCode.UNAVAILABLE, "the commit waited too long at the origin");
+      } else if (entry.commit.isLate()) {
+        entry.commit.fail(CommitRefusals.LATE_ATTEMPT);
       } else {
         refuseCommit(entry);
       }
@@ -316,7 +317,7 @@ final class CommitQueue {
                 CommitStatement.applyTransactions(
                     connection,
                     isRetry ? catalogCache.reloadCatalog(connection) : catalogCache.getCatalog(),
-                    addDeadlines(connection, requests),
+                    requests,
                     pool.lockTimeout.toMillis(),
                     requestRetention,
                     wasBlocked)),
@@ -332,16 +333,6 @@ final class CommitQueue {
         });
   }
 
-  /** Runs on a JDBC thread. */
-  private List<Request> addDeadlines(Connection connection, List<Request> requests)
-      throws SQLException {
-    var timedRequests = new ArrayList<Request>(requests.size());
-    for (Request request : requests) {
-      timedRequests.add(request.withDeadline(serverClock, connection));
-    }
-    return timedRequests;
-  }
-
   private void finishAttempt(Pool pool, String outcome) {
     context.getMetrics().getCounter("postgres_commit_groups_total", "outcome", outcome).add(1);
     attemptCounts.merge(pool, -1, Integer::sum);
@@ -350,14 +341,17 @@ final class CommitQueue {
   private void handleResult(Entry entry, Result result) {
     if (result.outcome() == Outcome.NOT_SHAREABLE && result.detail() != null) {
       addExclusivePrefix(result.detail());
-    } else if (result.outcome() == Outcome.LATE) {
-      serverClock.discardSample();
     }
     entry.commit.handleResult(result);
     releaseEntry(entry);
   }
 
   private void handleFailure(Entry entry, Pool pool, SQLException exception) {
+    if (Sql.hasState(exception, CommitFailure.SUPERSEDED_INDIRECT_WRITE_STATE)) {
+      entry.commit.setRefusal(Outcome.SUPERSEDED_INDIRECT_WRITE);
+      requeueEntry(entry);
+      return;
+    }
     if (CommitFailure.isIsolationConflict(exception)
         || Sql.hasState(exception, CommitFailure.SUPERSEDED_STATE)) {
       // Only MAX_QUEUE_TIME limits these attempts.

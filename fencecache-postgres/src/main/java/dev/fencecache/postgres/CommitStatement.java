@@ -5,7 +5,6 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.RequestKind;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.postgres.jdbc.IsolationLevel;
@@ -30,10 +29,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Applies a group of API transactions in one database transaction and one round trip. */
+/** Applies a group of API transactions in one database transaction. */
 final class CommitStatement {
   /** The outcomes of {@code fencecache.apply_transactions}. */
   enum Outcome {
@@ -42,13 +42,13 @@ final class CommitStatement {
     REFUSED,
     CANCELLED,
     SUPERSEDED_PERMIT,
+    SUPERSEDED_INDIRECT_WRITE,
     EXPIRED_PERMIT,
     UNDRAWN_PERMIT,
     REUSED_ID,
     FORGOTTEN_ID,
     EXPIRED,
     SUPERSEDED,
-    LATE,
     NOT_SHAREABLE
   }
 
@@ -57,26 +57,22 @@ final class CommitStatement {
    *
    * @param startPosition {@link CommitAttempt#start} in the current history
    * @param rejection why the writes are invalid; if not null, it is recorded in their place
-   * @param deadlineMicros {@link CommitAttempt#deadlineNanos} in the {@link ServerClock}
+   * @param refusal if not null, this outcome is recorded in place of the writes
+   * @param deadlineCheck if not null, the writes commit only if this still returns true once they
+   *     hold their locks. It runs on a JDBC thread
    */
   record Request(
       TransactionRequest transaction,
       long startPosition,
       @Nullable String rejection,
-      long deadlineMicros) {
+      @Nullable Outcome refusal,
+      @Nullable BooleanSupplier deadlineCheck) {
     Request(TransactionRequest transaction, long startPosition, @Nullable String rejection) {
-      this(transaction, startPosition, rejection, Long.MAX_VALUE);
+      this(transaction, startPosition, rejection, null, null);
     }
 
-    Request withDeadline(ServerClock serverClock, Connection connection) throws SQLException {
-      CommitAttempt attempt = transaction.attempt();
-      return attempt == null || attempt.deadlineNanos() == null
-          ? this
-          : new Request(
-              transaction,
-              startPosition,
-              rejection,
-              serverClock.convertTime(connection, attempt.deadlineNanos()));
+    boolean hasWrites() {
+      return rejection == null && refusal == null;
     }
 
     long getWriterId() {
@@ -92,11 +88,9 @@ final class CommitStatement {
     }
 
     long getRepeatedSecond() {
-      return isOutcomeQuery() ? transaction.requestId().getGeneratedSecond() : RequestId.NO_TIME;
-    }
-
-    boolean isOutcomeQuery() {
-      return transaction.kind() == RequestKind.OUTCOME_QUERY;
+      return refusal == Outcome.CANCELLED
+          ? transaction.requestId().getGeneratedSecond()
+          : RequestId.NO_TIME;
     }
 
     Permit getPermit() {
@@ -157,8 +151,8 @@ final class CommitStatement {
         SELECT ROW(w.*)::fencecache.api_write
           FROM unnest(?::integer[], ?::uuid[], ?::bytea[], ?::integer[], ?::text[], ?::text[],
                       ?::bytea[], ?::bigint[], ?::integer[], ?::interval[], ?::bigint[],
-                      ?::bigint[], ?::bigint[], ?::bigint[], ?::text[], ?::bigint[], ?::bigint[],
-                      ?::bigint[], ?::bigint[], ?::boolean[]) w))
+                      ?::bigint[], ?::bigint[], ?::bigint[], ?::text[], ?::bigint[],
+                      ?::bigint[], ?::bigint[], ?::text[]) w))
        ORDER BY index;
       SELECT fencecache.require_current_tables(?::uuid, ?::text[]),
              set_config('client_min_messages', 'warning', true),
@@ -176,6 +170,10 @@ final class CommitStatement {
   private static final String END_SQL = "; SELECT fencecache.use_role_settings()";
 
   private static final String READ_COMMITTED_SQL = Sql.wrapInTransaction(SQL + END_SQL);
+
+  /** Releases the rows' locks if this process is paused before it sends COMMIT. */
+  private static final String IDLE_TIMEOUT_SQL =
+      "SET LOCAL idle_in_transaction_session_timeout = '2s'";
 
   private CommitStatement() {}
 
@@ -218,11 +216,13 @@ final class CommitStatement {
     List<PlannedWrite> writes = planWrites(catalog, requests);
     String[] keyPrefixes =
         writes.stream().map(planned -> planned.address.table().keyPrefix()).toArray(String[]::new);
+    String sql =
+        createSql(connection, catalog.defaultIsolation(), writes, lockTimeoutMillis, wasBlocked);
+    boolean hasDeadline = requests.stream().anyMatch(request -> request.deadlineCheck != null);
     List<List<Row>> results =
         Sql.runReplicatedStatements(
             connection,
-            createSql(
-                connection, catalog.defaultIsolation(), writes, lockTimeoutMillis, wasBlocked),
+            hasDeadline ? sql.substring(0, sql.lastIndexOf("COMMIT")) + IDLE_TIMEOUT_SQL : sql,
             Long.toString(lockTimeoutMillis),
             Boolean.toString(wasBlocked),
             writes.stream().mapToInt(PlannedWrite::transactionIndex).toArray(),
@@ -241,12 +241,11 @@ final class CommitStatement {
             writes.stream().mapToLong(planned -> planned.request.getEpoch()).toArray(),
             writes.stream().map(planned -> planned.request.rejection).toArray(String[]::new),
             writes.stream().mapToLong(planned -> planned.request.getMaxEpoch()).toArray(),
-            writes.stream().mapToLong(planned -> planned.request.deadlineMicros).toArray(),
             writes.stream().mapToLong(planned -> planned.request.getPermit().historyId()).toArray(),
             writes.stream().mapToLong(planned -> planned.request.getPermit().number()).toArray(),
             writes.stream()
-                .map(planned -> planned.request.isOutcomeQuery())
-                .toArray(Boolean[]::new),
+                .map(planned -> Objects.toString(planned.request.refusal, null))
+                .toArray(String[]::new),
             catalog.definitionId(),
             Arrays.stream(keyPrefixes).distinct().toArray(String[]::new),
             writes.stream()
@@ -260,6 +259,9 @@ final class CommitStatement {
                 planned ->
                     decodeOutcome(results.get(2).get(planned.transactionIndex)) == Outcome.APPLIED)
             .toList();
+    if (hasDeadline) {
+      commitBeforeDeadlines(connection, appliedWrites);
+    }
     Row recorded = results.get(4).getFirst();
     long[] indirectKeyHashes =
         recorded.isTrue("has_unrecorded_keys")
@@ -268,6 +270,23 @@ final class CommitStatement {
     return results.get(2).stream()
         .map(row -> decodeResult(row, indirectKeyHashes, recorded.getLong("history_id")))
         .toList();
+  }
+
+  /**
+   * The writes hold their locks by now. If no deadline has passed, whatever a caller writes after
+   * its timeout therefore waits for this transaction, however long COMMIT takes.
+   */
+  private static void commitBeforeDeadlines(Connection connection, List<PlannedWrite> appliedWrites)
+      throws SQLException {
+    for (PlannedWrite planned : appliedWrites) {
+      BooleanSupplier deadlineCheck = planned.request.deadlineCheck;
+      if (deadlineCheck != null && !deadlineCheck.getAsBoolean()) {
+        Sql.runStatements(connection, "ROLLBACK");
+        throw new SQLTransactionRollbackException(
+            "a commit of the group has passed its deadline", CommitFailure.SUPERSEDED_STATE);
+      }
+    }
+    Sql.runReplicatedStatements(connection, "COMMIT");
   }
 
   /**
@@ -286,8 +305,7 @@ final class CommitStatement {
     }
     List<String> tableNames =
         writes.stream()
-            .filter(
-                planned -> planned.request.rejection == null && !planned.request.isOutcomeQuery())
+            .filter(planned -> planned.request.hasWrites())
             .map(planned -> planned.address.table().table().toSql())
             .distinct()
             .sorted()
@@ -354,7 +372,7 @@ final class CommitStatement {
   private static RowAddress resolveKey(TableCatalog catalog, Request request, Write write)
       throws SQLException {
     RowAddress address = catalog.resolveKey(write.key());
-    if (request.rejection != null || request.isOutcomeQuery()) {
+    if (!request.hasWrites()) {
       // The key itself can be what is invalid.
       return new RowAddress(address == null ? CachedTable.RESERVED : address.table(), "");
     } else if (address == null) {

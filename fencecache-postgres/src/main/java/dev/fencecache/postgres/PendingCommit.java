@@ -16,6 +16,7 @@ import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.ClockReading;
 import dev.fencecache.postgres.BatchLog.SequencedWrite;
+import dev.fencecache.postgres.CommitStatement.Outcome;
 import dev.fencecache.postgres.CommitStatement.Request;
 import dev.fencecache.postgres.CommitStatement.Result;
 import dev.fencecache.postgres.jdbc.Sql;
@@ -29,6 +30,12 @@ final class PendingCommit {
   private static final int MAX_ATTEMPT_COUNT = 4;
   private static final String HISTORY_CHANGE_DETAIL =
       "PostgreSQL started a new history during the commit";
+
+  private static final RequestError SUPERSEDED_INDIRECT_WRITE =
+      RequestError.of(
+          ErrorCode.SUPERSEDED,
+          "a row that this write's triggers or cascades change has a later edit, so nothing changed;"
+              + " to apply the write, draw a new permit");
 
   /** PostgreSQL's message can quote a whole value. */
   private static final int MAX_REJECTION_LENGTH = 1000;
@@ -48,6 +55,9 @@ final class PendingCommit {
   /** Why the writes are invalid. The next attempt records this as the request's outcome. */
   private @Nullable String rejection;
 
+  /** The outcome that the next attempt records in place of the writes. */
+  private @Nullable Outcome refusal;
+
   PendingCommit(
       TransactionRequest transaction,
       Callback<Receipt> callback,
@@ -62,6 +72,7 @@ final class PendingCommit {
     this.callback = callback;
     this.sequencer = sequencer;
     this.clock = clock;
+    this.refusal = transaction.kind() == RequestKind.OUTCOME_QUERY ? Outcome.CANCELLED : null;
     this.receivedAt = ClockReading.of(clock);
   }
 
@@ -73,7 +84,20 @@ final class PendingCommit {
         transaction.findPermit() != null
             ? Long.MAX_VALUE
             : attempt.findStartPosition(sequencer.getLog().getLineage());
-    return new Request(transaction, startPosition, rejection);
+    // A permit orders its commit among later edits, so that may end after the deadline.
+    boolean needsDeadline = transaction.findPermit() == null && attempt.deadlineNanos() != null;
+    return new Request(
+        transaction, startPosition, rejection, refusal, needsDeadline ? () -> !isLate() : null);
+  }
+
+  /** Returns whether the call may have timed out. Thread-safe. */
+  boolean isLate() {
+    Long deadlineNanos = attempt.deadlineNanos();
+    return deadlineNanos != null && clock.readNanos() - deadlineNanos >= 0;
+  }
+
+  void setRefusal(Outcome outcome) {
+    refusal = outcome;
   }
 
   /** Returns whether the request id of an earlier attempt could expire before another one. */
@@ -106,7 +130,7 @@ final class PendingCommit {
   void handleResult(Result result) {
     // The connections to a writer endpoint can lead to different servers.
     if (result.historyId() != sequencer.getLog().getHead().historyId()
-        && result.outcome() != CommitStatement.Outcome.NOT_SHAREABLE) {
+        && result.outcome() != Outcome.NOT_SHAREABLE) {
       fail(ErrorCode.INDETERMINATE, HISTORY_CHANGE_DETAIL);
       return;
     }
@@ -130,11 +154,11 @@ final class PendingCommit {
                   : RequestError.of(ErrorCode.INVALID_REQUEST, result.detail()));
       case CANCELLED -> failWithOutcome(CommitRefusals.CANCELLED);
       case SUPERSEDED_PERMIT -> failWithOutcome(CommitRefusals.SUPERSEDED_PERMIT);
+      case SUPERSEDED_INDIRECT_WRITE -> failWithOutcome(SUPERSEDED_INDIRECT_WRITE);
       case EXPIRED_PERMIT -> fail(CommitRefusals.EXPIRED_PERMIT);
       case UNDRAWN_PERMIT -> fail(CommitRefusals.UNDRAWN_PERMIT);
       case FORGOTTEN_ID -> fail(CommitRefusals.FORGOTTEN_ID);
       case EXPIRED -> fail(CommitRefusals.EXPIRED_ATTEMPT);
-      case LATE -> fail(CommitRefusals.LATE_ATTEMPT);
       case SUPERSEDED -> fail(CommitRefusals.SUPERSEDED_ATTEMPT);
       case REUSED_ID -> fail(ErrorCode.INVALID_REQUEST, "request_id was used for other writes");
       case NOT_SHAREABLE -> {}
@@ -177,7 +201,7 @@ final class PendingCommit {
     fail(error);
   }
 
-  private void fail(RequestError error) {
+  void fail(RequestError error) {
     isFinished = true;
     callback.onFailure(
         mayHaveCommitted ? RequestError.of(ErrorCode.INDETERMINATE, error.detail()) : error);

@@ -14,7 +14,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -155,35 +159,53 @@ class CommitAttemptIT extends PostgresFixture {
   }
 
   @Test
-  void refusesAttemptThatReachesServerAfterItsDeadline() {
+  void startsNoAttemptAfterItsDeadline() {
     TransactionRequest transaction = createAttempt(WRITER_ID, 0, createPriceWrite(1, 11));
 
     assertThat(runCommit(addTimeout(transaction, Duration.ZERO))).isEqualTo("UNAVAILABLE");
     assertThat(readPrice(1)).isEqualTo(10);
     assertThat(runCommit(addTimeout(transaction, Duration.ofMinutes(1)))).isEqualTo("OK");
-    assertThat(runCommit(addTimeout(transaction, Duration.ZERO))).isEqualTo("OK");
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 100, 12", "2, 100, 11", "1, 10, 12", "2, 10, 11", "1, 60, 11"})
-  void rollsBackAttemptAfterItsDeadlineOnlyIfItsRowWasWritten(
-      int laterId, long laterMicros, int expectedPrice) throws Exception {
-    // Without an origin, no checkpoint deletes the outbox rows that the attempt compares.
-    closeResource(origin);
-    runSql("CREATE SEQUENCE server_micros START 50; INSERT INTO product VALUES (3)");
-    changeOwnSchema(
-        """
-        CREATE OR REPLACE FUNCTION fencecache.get_clock_version() RETURNS bigint LANGUAGE sql
-        AS 'SELECT last_value FROM public.server_micros'
-        """);
-    Connection lockHolder = beginTransaction("SELECT FROM product WHERE id = 3 FOR UPDATE");
+  @CsvSource({"false, 11", "true, 12"})
+  void commitsAttemptOnlyIfItHasItsLocksBeforeItsDeadline(boolean isLate, int expectedPrice)
+      throws Exception {
+    Connection lockHolder = beginTransaction("SELECT FROM product WHERE id = 2 FOR UPDATE");
+    var isInTime = new AtomicBoolean(true);
+    FutureTask<?> attempt =
+        startAttempt(isInTime::get, createWrite("product:2", null), createPriceWrite(1, 11));
+    waitForRowLockWaiter();
+
+    isInTime.set(!isLate);
+    runSql("UPDATE product SET price = 12 WHERE id = 1");
+    lockHolder.commit();
+
+    TestOrigin.waitUntil(attempt::isDone);
+    assertThat(readPrice(1)).isEqualTo(expectedPrice);
+  }
+
+  @Test
+  void releasesLocksOfOriginThatPausesBeforeCommit() throws Exception {
+    var hasLocks = new CompletableFuture<Boolean>();
+    var isInTime = new CompletableFuture<Boolean>();
+    FutureTask<?> attempt =
+        startAttempt(() -> hasLocks.complete(true) && isInTime.join(), createPriceWrite(1, 11));
+    hasLocks.get(1, TimeUnit.MINUTES);
+
+    runSql("UPDATE product SET price = price + 2 WHERE id = 1");
+    isInTime.complete(true);
+
+    assertThat(attempt).failsWithin(Duration.ofMinutes(1));
+    assertThat(readPrice(1)).isEqualTo(12);
+  }
+
+  private FutureTask<?> startAttempt(BooleanSupplier deadlineCheck, Write... writes)
+      throws SQLException {
     Connection session = openSession();
     var request =
         new CommitStatement.Request(
-            createTransaction(createWrite("product:3", null), createPriceWrite(1, 11)),
-            Long.MAX_VALUE,
-            null,
-            /* deadlineMicros= */ 100);
+            createTransaction(writes), Long.MAX_VALUE, null, null, deadlineCheck);
     var attempt =
         new FutureTask<>(
             () ->
@@ -194,22 +216,13 @@ class CommitAttemptIT extends PostgresFixture {
                     0,
                     Duration.ofMinutes(1)));
     Thread.startVirtualThread(attempt);
-    TestOrigin.waitUntil(
-        () ->
-            queryLong(
-                    connection,
-                    "SELECT count(*) FROM pg_locks WHERE locktype = 'tuple' AND relation = 'product'::regclass")
-                > 0);
+    return attempt;
+  }
 
-    runSql(
-        "SELECT setval('server_micros', "
-            + laterMicros
-            + "); UPDATE product SET price = 12 WHERE id = "
-            + laterId);
-    lockHolder.commit();
-
-    TestOrigin.waitUntil(attempt::isDone);
-    assertThat(readPrice(1)).isEqualTo(expectedPrice);
+  private void waitForRowLockWaiter() {
+    String query =
+        "SELECT count(*) FROM pg_locks WHERE locktype = 'tuple' AND relation = 'product'::regclass";
+    TestOrigin.waitUntil(() -> queryLong(connection, query) > 0);
   }
 
   private static TransactionRequest addTimeout(TransactionRequest transaction, Duration timeout) {

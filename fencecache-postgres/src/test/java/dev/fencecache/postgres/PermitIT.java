@@ -3,12 +3,14 @@ package dev.fencecache.postgres;
 import static dev.fencecache.postgres.TestOrigin.createTransaction;
 import static dev.fencecache.postgres.TestOrigin.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.postgres.CommitStatement.Outcome;
+import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.Installer;
 import dev.fencecache.postgres.schema.TableCatalog;
 import java.sql.Connection;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** No write under a permit reverts a later edit. */
 class PermitIT extends PostgresFixture {
+  private static final Write SELLER_WRITE = createWrite("seller:1", "{}");
+
   private TestOrigin origin;
 
   @BeforeEach
@@ -180,6 +185,82 @@ class PermitIT extends PostgresFixture {
     assertThat(origin.runCommit(permits.get(2), createPriceWrite(4, 40))).isEqualTo("SUPERSEDED");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "NOT DEFERRABLE | UPDATE product SET price = 1 WHERE id = 2",
+        "INITIALLY DEFERRED | UPDATE product SET price = 1 WHERE id = 2",
+        "NOT DEFERRABLE | DELETE FROM product WHERE id = 2"
+      })
+  void refusesPermitWhoseTriggerWritesRowWithLaterEdit(String timing, String statement)
+      throws SQLException {
+    createSellerTrigger(timing, statement);
+    var delayed = new TransactionRequest(origin.drawPermit(), List.of(SELLER_WRITE));
+    runSql("UPDATE product SET price = 22 WHERE id = 2");
+
+    assertThat(origin.startCommit(delayed).handle((_, failure) -> failure).join())
+        .hasMessageContainingAll("SUPERSEDED", "triggers or cascades");
+    assertThat(queryLong(connection, "SELECT price FROM product WHERE id = 2")).isEqualTo(22);
+    assertThat(origin.runCommit(origin.drawPermit(), SELLER_WRITE)).isEqualTo("OK");
+    runSql("DROP TRIGGER write_product ON seller");
+    assertThat(origin.startCommit(delayed).handle((_, failure) -> failure).join())
+        .hasMessageContainingAll("SUPERSEDED", "triggers or cascades");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "TRUNCATE product | UPDATE product SET price = 22",
+        "DELETE FROM product | ALTER TABLE product ALTER price TYPE bigint USING 22"
+      })
+  void refusesPermitIfItsTriggerOrTheLaterEditHasNoOutboxRows(String statement, String laterEdit)
+      throws SQLException {
+    createSellerTrigger("NOT DEFERRABLE", statement);
+    Permit permit = origin.drawPermit();
+    runSql(laterEdit);
+
+    assertThat(origin.runCommit(permit, SELLER_WRITE)).isEqualTo("SUPERSEDED");
+    assertThat(queryLong(connection, "SELECT sum(price) FROM product")).isEqualTo(44);
+    assertThat(origin.runCommit(origin.drawPermit(), SELLER_WRITE)).isEqualTo("OK");
+  }
+
+  @Test
+  void refusesCascadeThatFollowsLaterEditInItsGroup() throws SQLException {
+    runSql(
+        """
+        ALTER TABLE product ADD parent_id integer REFERENCES product ON DELETE CASCADE,
+                            ADD sibling_id integer REFERENCES product ON DELETE SET NULL;
+        INSERT INTO product (id, parent_id, sibling_id) VALUES (3, 1, 2)
+        """);
+    List<Permit> permits = origin.drawPermits(2);
+
+    Connection session = openSession();
+    var later = new TransactionRequest(permits.get(1), List.of(createWrite("product:2", null)));
+    var earlier = new TransactionRequest(permits.get(0), List.of(createWrite("product:1", null)));
+
+    assertThatThrownBy(() -> applyTransactions(session, later, earlier))
+        .hasMessageContaining("a trigger or cascade wrote a row that has a later edit");
+
+    Sql.runStatements(session, "ROLLBACK");
+    assertThat(origin.runCommit(permits.get(1), later.writes().getFirst())).isEqualTo("OK");
+    assertThat(origin.runCommit(permits.get(0), earlier.writes().getFirst()))
+        .isEqualTo("SUPERSEDED");
+  }
+
+  private void createSellerTrigger(String timing, String statement) throws SQLException {
+    runSql(
+        """
+        CREATE TABLE seller (id integer PRIMARY KEY);
+        CREATE FUNCTION write_product() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN %s; RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER write_product AFTER INSERT ON seller %s
+          FOR EACH ROW EXECUTE FUNCTION write_product()
+        """
+            .formatted(statement, timing));
+    installTable("seller");
+  }
+
   @Test
   void acceptsNewPermitAfterSequenceRestartBelowPermitFloor() throws SQLException {
     Permit lastPermit = origin.drawPermits(Permit.MAX_DRAW_COUNT).getLast();
@@ -306,11 +387,19 @@ class PermitIT extends PostgresFixture {
 
   private static Outcome applyTransaction(Connection session, TransactionRequest transaction)
       throws SQLException {
-    var request = new CommitStatement.Request(transaction, Long.MAX_VALUE, null);
+    return applyTransactions(session, transaction).getFirst().outcome();
+  }
+
+  private static List<CommitStatement.Result> applyTransactions(
+      Connection session, TransactionRequest... transactions) throws SQLException {
     return CommitStatement.applyTransactions(
-            session, TableCatalog.load(session), List.of(request), 0, Duration.ofMinutes(1))
-        .getFirst()
-        .outcome();
+        session,
+        TableCatalog.load(session),
+        Stream.of(transactions)
+            .map(transaction -> new CommitStatement.Request(transaction, Long.MAX_VALUE, null))
+            .toList(),
+        0,
+        Duration.ofMinutes(1));
   }
 
   private static Write createPriceWrite(int id, int price) {

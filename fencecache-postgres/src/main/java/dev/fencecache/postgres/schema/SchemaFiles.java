@@ -20,7 +20,11 @@ final class SchemaFiles {
           List.of("format-2.sql"),
           List.of("format-3.sql", "format-3-commits.sql"),
           List.of("format-4.sql", "format-4-commits.sql", "format-4-failover.sql"),
-          List.of("format-5.sql", "format-5-failover.sql", "format-5-catalog.sql"));
+          List.of(
+              "format-5.sql",
+              "format-5-commits.sql",
+              "format-5-failover.sql",
+              "format-5-catalog.sql"));
 
   /** The functions of the current format. An upgrade drops all older ones. */
   private static final List<String> FUNCTION_FILES =
@@ -60,6 +64,7 @@ final class SchemaFiles {
           "find_write_number",
           "get_odd_number",
           "get_own_write_number",
+          "has_overwritten_later_write",
           "record_write");
 
   private static final Pattern CREATE_STATEMENT =

@@ -235,17 +235,14 @@ DECLARE
   large_write_count CONSTANT integer := 64;
   key_prefixes CONSTANT text[] := ARRAY(SELECT DISTINCT key_prefix FROM unnest(writes));
   is_shared CONSTANT boolean := writes[cardinality(writes)].transaction_index > 0;
-  head_position CONSTANT bigint := fencecache.get_head_position();
-  start_snapshot CONSTANT pg_snapshot := (SELECT pg_current_snapshot());
-  start_micros CONSTANT bigint := fencecache.get_clock_version();
   has_permits CONSTANT boolean := EXISTS (SELECT FROM unnest(writes) WHERE permit_number <> -1);
   -- A statement for one row locks only that row's partition.
   prunes_partitions CONSTANT boolean := NOT is_shared AND cardinality(writes) < large_write_count
     AND (cardinality(writes) = 1 OR current_setting('fencecache.was_blocked', true) IS NOT DISTINCT FROM 'true');
-  end_micros bigint;
   exclusive_prefixes text[];
   is_ordered boolean := true;
   has_deferred_triggers boolean := false;
+  is_superseded boolean;
   stage_writes fencecache.api_write[];
   refused_indexes integer[];
   skipped_indexes integer[] := '{}';
@@ -293,7 +290,7 @@ BEGIN
   LOOP
     refused_indexes := ARRAY(
       SELECT w.transaction_index FROM unnest(stage_writes) w
-       WHERE CASE WHEN w.rejection IS NOT NULL OR w.is_outcome_query THEN true
+       WHERE CASE WHEN w.rejection IS NOT NULL OR w.refusal IS NOT NULL THEN true
                   WHEN w.expected_version >= 0 THEN NOT fencecache.meets_condition(w) END);
     -- After the row locks, so that a retry does not report its own first attempt as a conflict.
     -- That attempt is visible even if its wait for the synchronous standbys was interrupted.
@@ -379,24 +376,28 @@ BEGIN
     PERFORM fencecache.record_permit_since(writes[1].permit_number, stage_start_id);
   END IF;
   IF current_setting('transaction_isolation') <> 'read committed' THEN
-    PERFORM fencecache.lock_key(key_prefix || primary_key) FROM unnest(applied_writes);
+    PERFORM fencecache.lock_key(key) FROM (
+      SELECT key_prefix || primary_key FROM unnest(applied_writes)
+      UNION
+      SELECT key FROM fencecache.outbox
+       WHERE transaction_id = pg_current_xact_id_if_assigned() AND permit_number IS NOT NULL) keys (key);
   END IF;
   IF has_permits THEN
+    IF is_ordered AND applied_writes <> '{}' THEN
+      is_superseded := fencecache.has_superseded_indirect_write(applied_writes)
+                       OR (NOT is_shared AND fencecache.has_superseded_bulk_write(writes[1].permit_number));
+    END IF;
+    -- This also sees a floor that rose before the summary of such a row was deleted.
     IF EXISTS (SELECT FROM fencecache.list_refused_permits(applied_writes, true)) THEN
       RAISE SQLSTATE '40F01' USING MESSAGE = 'a later edit was committed, or a permit expired, during the commit';
+    ELSIF is_superseded THEN
+      RAISE USING ERRCODE = CASE WHEN is_shared THEN '40F01' ELSE '40F02' END,
+                  MESSAGE = 'a trigger or cascade wrote a row that has a later edit';
     END IF;
   END IF;
   -- After the last trigger, so that it sees each commit that a write has seen.
   IF fencecache.list_superseded_transactions(applied_writes) <> '{}' THEN
     RAISE SQLSTATE '40F01' USING MESSAGE = 'an attempt with a higher epoch was applied first';
-  END IF;
-  -- The caller can have made a later write since the deadline. Without one, a slow commit succeeds.
-  -- After a backward step of the clock, the deadline can have passed too.
-  end_micros := fencecache.get_clock_version();
-  IF (SELECT min(deadline_micros) FROM unnest(applied_writes)) <= end_micros OR end_micros < start_micros THEN
-    IF fencecache.has_overwritten_later_write(head_position, start_snapshot) THEN
-      RAISE SQLSTATE '40F01' USING MESSAGE = 'the attempt would overwrite a later write after its deadline';
-    END IF;
   END IF;
   inexact_indexes := fencecache.list_inexact_transactions(applied_writes, prunes_partitions);
   applied := fencecache.summarize_applied_writes(applied_writes, applied_ids);
@@ -405,8 +406,8 @@ BEGIN
     WITH decided AS (
       SELECT w.transaction_index, w.request_id, w.request_digest, w.request_retention, w.rejection,
              w.writer_id, w.writer_epoch, nullif(w.permit_number, -1) AS permit_number,
-             CASE WHEN w.is_outcome_query THEN 'CANCELLED'
-                  WHEN w.transaction_index = ANY (superseded_indexes) THEN 'SUPERSEDED_PERMIT' END AS refusal,
+             CASE WHEN w.transaction_index = ANY (superseded_indexes) THEN 'SUPERSEDED_PERMIT'
+                  ELSE w.refusal END AS refusal,
              coalesce(array_agg(write_id ORDER BY ordinality) FILTER (WHERE is_applied), '{}') AS write_ids,
              coalesce(array_agg(write_number ORDER BY ordinality) FILTER (WHERE is_applied), '{}') AS write_numbers,
              coalesce(array_agg(write_count ORDER BY ordinality) FILTER (WHERE is_applied), '{}') AS write_counts,
@@ -476,21 +477,23 @@ BEGIN
   END IF;
 END $$;
 
--- Whether a receipt must cover keys that this transaction has not put into the outbox, as after a
--- trigger's TRUNCATE. The statistics spare most commits the comparison of every fingerprint.
-CREATE OR REPLACE FUNCTION fencecache.has_unrecorded_keys() RETURNS boolean LANGUAGE plpgsql AS $$
+-- Returns the prefixes whose keys this transaction may have written without outbox rows, as a trigger's
+-- TRUNCATE does. The statistics spare most commits the comparison of every fingerprint.
+CREATE OR REPLACE FUNCTION fencecache.list_unrecorded_prefixes() RETURNS SETOF text LANGUAGE plpgsql AS $$
 BEGIN
-  IF current_setting('fencecache.has_unknown_view_keys', true) = 'on'
-     OR EXISTS (SELECT FROM fencecache.bulk_write
-                 WHERE transaction_id = pg_current_xact_id_if_assigned()) THEN
-    RETURN true;
-  ELSIF current_setting('track_counts')::boolean AND NOT EXISTS (
+  RETURN QUERY SELECT key_prefix FROM fencecache.bulk_write WHERE transaction_id = pg_current_xact_id_if_assigned();
+  IF NOT current_setting('track_counts')::boolean OR EXISTS (
     SELECT FROM unnest('{pg_class,pg_attribute,pg_attrdef,pg_cast,pg_enum,pg_inherits,pg_namespace,
                          pg_trigger}'::regclass[]) catalog_id
      WHERE pg_stat_get_xact_tuples_inserted(catalog_id) + pg_stat_get_xact_tuples_updated(catalog_id)
            + pg_stat_get_xact_tuples_deleted(catalog_id) > 0) THEN
-    RETURN false;
+    RETURN QUERY SELECT key_prefix FROM fencecache.cached_table WHERE fingerprint <> fencecache.list_facts(key_prefix);
   END IF;
-  RETURN EXISTS (SELECT FROM fencecache.cached_table
-                  WHERE fingerprint <> fencecache.list_facts(key_prefix));
+END $$;
+
+-- Whether a receipt must cover keys that this transaction has not put into the outbox.
+CREATE OR REPLACE FUNCTION fencecache.has_unrecorded_keys() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN current_setting('fencecache.has_unknown_view_keys', true) IS NOT DISTINCT FROM 'on'
+      OR EXISTS (SELECT fencecache.list_unrecorded_prefixes());
 END $$;

@@ -57,7 +57,3 @@ ALTER TABLE fencecache.request
   ADD write_ids bigint[], ADD write_counts bigint[],
   ADD permit_number bigint,
   ADD refusal text;  -- The outcome of a refusal other than a conflict or a rejection.
-
-ALTER TYPE fencecache.api_write
-  ADD ATTRIBUTE permit_history_id bigint, ADD ATTRIBUTE permit_number bigint,  -- -1 without a permit.
-  ADD ATTRIBUTE is_outcome_query boolean;

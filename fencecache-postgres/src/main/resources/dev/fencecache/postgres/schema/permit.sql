@@ -24,14 +24,74 @@ BEGIN
                   WHEN bool_or(w.permit_number % 2 <> 0 OR w.permit_number > fencecache.get_next_write_number())
                     THEN 'UNDRAWN_PERMIT'
                   WHEN bool_or(w.permit_number <= t.permit_floor) THEN 'EXPIRED_PERMIT'
-                  WHEN bool_or(w.rejection IS NULL AND w.permit_number
+                  WHEN bool_or(w.rejection IS NULL AND w.refusal IS NULL AND w.permit_number
                                < CASE WHEN is_applied THEN s.foreign_edit_number ELSE s.edit_number END)
-                    THEN 'SUPERSEDED_PERMIT' END AS refusal
+                    THEN 'SUPERSEDED_PERMIT' END AS outcome
         FROM unnest(writes) w LEFT JOIN fencecache.cached_table t USING (key_prefix),
              fencecache.summarize_writes(w.key_prefix || w.primary_key) s
        WHERE w.permit_number <> -1
        GROUP BY 1) decided
-     WHERE refusal IS NOT NULL;
+     WHERE decided.outcome IS NOT NULL;
+END $$;
+
+-- Whether a trigger or cascade under a permit has written a row that has a later edit. It runs after the
+-- last trigger, when those rows' keys are locked. In a group, another transaction can have made that edit.
+CREATE OR REPLACE FUNCTION fencecache.has_superseded_indirect_write(writes fencecache.api_write[])
+RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  written record;
+BEGIN
+  FOR written IN
+    SELECT t.table_name, fencecache.is_tracked(t) AS is_tracked, t.key_prefix,
+           has_later_edit OR min_number <= t.permit_floor AS is_superseded
+      FROM (SELECT (SELECT max(key_prefix) FROM fencecache.cached_table WHERE key_prefix <= own.key),
+                   min(own.permit_number),
+                   bool_or(own.permit_number < (SELECT edit_number FROM fencecache.summarize_writes(own.key)))
+              FROM (SELECT key, min(permit_number) AS permit_number FROM fencecache.outbox
+                     WHERE transaction_id = pg_current_xact_id_if_assigned() AND permit_number IS NOT NULL
+                     GROUP BY key) own
+              LEFT JOIN (SELECT key_prefix || primary_key FROM unnest(writes)) named (key) USING (key)
+             WHERE named.key IS NULL GROUP BY 1) indirect (key_prefix, min_number, has_later_edit)
+      JOIN fencecache.cached_table t USING (key_prefix)
+  LOOP
+    IF written.is_superseded THEN
+      RETURN true;
+    -- A change without outbox rows raises the floor only in the next round.
+    ELSIF NOT written.is_tracked AND written.key_prefix NOT IN (SELECT fencecache.list_unrecorded_prefixes()) THEN
+      RAISE serialization_failure USING MESSAGE = format(
+        'table=%I was altered or its trigger is not enabled; run "fencecache postgres check"', written.table_name);
+    END IF;
+  END LOOP;
+  RETURN false;
+END $$;
+
+-- Whether this transaction may have changed a table's rows without outbox rows, as a trigger's TRUNCATE
+-- does, although one of them has an edit after the permit's number.
+CREATE OR REPLACE FUNCTION fencecache.has_superseded_bulk_write(own_number bigint) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  cached fencecache.cached_table;
+  end_key text;
+BEGIN
+  FOR cached IN
+    SELECT * FROM fencecache.cached_table t
+     WHERE definition::json ->> 'kind' <> 'view' AND key_prefix IN (SELECT fencecache.list_unrecorded_prefixes())
+  LOOP
+    IF current_setting('transaction_isolation') <> 'read committed' THEN
+      RAISE serialization_failure USING MESSAGE = format(
+        'a write with a permit can truncate or alter table=%I only at isolation=read committed', cached.table_name);
+    END IF;
+    end_key := cached.key_prefix || repeat(E'\U0010FFFF', 256);
+    IF own_number <= cached.permit_floor
+       OR EXISTS (SELECT FROM fencecache.outbox WHERE key BETWEEN cached.key_prefix AND end_key
+                     AND coalesce(permit_number, write_number) > own_number AND transaction_id <> pg_current_xact_id()
+                  UNION ALL
+                  SELECT FROM fencecache.write_summary
+                   WHERE key BETWEEN cached.key_prefix AND end_key AND edit_number > own_number) THEN
+      RETURN true;
+    END IF;
+  END LOOP;
+  RETURN false;
 END $$;
 
 -- Gives the applied writes, whose outbox rows have the parallel write_ids, their permits' numbers.

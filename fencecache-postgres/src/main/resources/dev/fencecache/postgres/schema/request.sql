@@ -5,14 +5,13 @@ BEGIN
   RETURN (SELECT position FROM fencecache.batch ORDER BY position DESC LIMIT 1);
 END $$;
 
--- Returns the transactions that are superseded or past their deadline, or can have had an outcome
+-- Returns the transactions that are superseded, or can have had an outcome
 -- although their request ids were not found.
 -- It must run after that search, so that it sees a deletion that the search has seen.
 CREATE OR REPLACE FUNCTION fencecache.list_late_transactions(writes fencecache.api_write[])
 RETURNS TABLE (index integer, outcome text) LANGUAGE plpgsql AS $$
 DECLARE
   superseded_indexes CONSTANT integer[] := fencecache.list_superseded_transactions(writes);
-  now_micros CONSTANT bigint := fencecache.get_clock_version();
   forgotten record;
 BEGIN
   SELECT least(max_position, fencecache.get_head_position()) AS max_position, generated_seconds
@@ -21,12 +20,12 @@ BEGIN
     SELECT DISTINCT transaction_index,
            CASE WHEN is_forgotten THEN 'FORGOTTEN_ID'
                 WHEN start_position < forgotten.max_position THEN 'EXPIRED'
-                WHEN deadline_micros <= now_micros THEN 'LATE' ELSE 'SUPERSEDED' END
+                ELSE 'SUPERSEDED' END
       FROM unnest(writes), LATERAL (
-             SELECT is_outcome_query AND CASE generated_second WHEN -1 THEN forgotten.max_position > 0
-                                         ELSE generated_second <@ forgotten.generated_seconds END) f (is_forgotten)
+             SELECT refusal = 'CANCELLED' AND CASE generated_second WHEN -1 THEN forgotten.max_position > 0
+                    ELSE generated_second <@ forgotten.generated_seconds END) f (is_forgotten)
      WHERE is_forgotten OR start_position < forgotten.max_position
-        OR deadline_micros <= now_micros OR transaction_index = ANY (superseded_indexes);
+        OR transaction_index = ANY (superseded_indexes);
 END $$;
 
 -- Returns the transactions whose writers have an outcome with an epoch above writer_max_epoch, whatever its keys.
@@ -39,22 +38,6 @@ BEGIN
      WHERE EXISTS (SELECT FROM fencecache.request r
                     WHERE r.writer_id = w.writer_id AND r.writer_epoch > w.writer_max_epoch
                       AND r.writer_epoch > 0 OFFSET 0));
-END $$;
-
--- Whether this transaction may have written a row after another one that start_snapshot does not show.
--- start_position is the head of the log in that snapshot or an earlier one.
-CREATE OR REPLACE FUNCTION fencecache.has_overwritten_later_write(
-  start_position bigint, start_snapshot pg_snapshot) RETURNS boolean LANGUAGE plpgsql AS $$
-BEGIN
-  IF current_setting('transaction_isolation') <> 'read committed' THEN
-    RETURN false;  -- The lock of the row or its key would have had a serialization failure.
-  END IF;
-  RETURN (SELECT checkpoint_position > start_position FROM fencecache.history) OR EXISTS (
-    SELECT key FROM fencecache.outbox WHERE transaction_id = pg_current_xact_id() AND NOT is_view
-    INTERSECT
-    SELECT key FROM fencecache.outbox
-     WHERE transaction_id >= pg_snapshot_xmin(start_snapshot) AND transaction_id <> pg_current_xact_id()
-       AND NOT pg_visible_in_snapshot(transaction_id, start_snapshot));
 END $$;
 
 -- Returns the epoch second in a request id that a client generated, or NULL. See RequestId.

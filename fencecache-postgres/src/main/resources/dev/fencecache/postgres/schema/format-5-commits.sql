@@ -1,0 +1,6 @@
+-- The tables and types of format 5 that commits use.
+
+ALTER TYPE fencecache.api_write
+  DROP ATTRIBUTE deadline_micros,
+  ADD ATTRIBUTE permit_history_id bigint, ADD ATTRIBUTE permit_number bigint,  -- -1 without a permit.
+  ADD ATTRIBUTE refusal text;  -- If not NULL, this outcome is recorded and nothing is written.
