@@ -17,9 +17,27 @@ The first design deleted the lock's row at once, so that no `REPEATABLE READ` wr
 
 Views mark an absent key's summary and delete it later. For a table that is not enough: a commit can compute its receipt's version between an uncommitted mark and the deletion. A table's summary is therefore deleted under the key's lock.
 
-At first only the rows that a commit names got its permit's number. A row that its trigger or cascade wrote kept its write number, which is above every permit drawn so far. So in a batch with one draw, the insert of a review superseded the next write, to its product, although that was the later edit. Such rows now get the permit's number too. They are still not compared with it: a counter that a trigger maintains would make concurrent commits of unrelated rows supersede each other.
+At first only the rows that a commit names got its permit's number. A row that its trigger or cascade wrote kept its write number, which is above every permit drawn so far. So in a batch with one draw, the insert of a review superseded the next write, to its product, although that was the later edit. Such rows now get the permit's number too.
 
 A draw waits for a round first. Otherwise the round that finds an earlier `TRUNCATE` or `install` would raise the floor above a permit that was drawn after it.
+
+## Rows that a write does not name
+
+These rows were first not compared with the permit, because a counter that a trigger maintains would make concurrent commits of unrelated rows supersede each other. So a delayed delete's cascade removed a child that was inserted later.
+
+| Option | Result |
+|---|---|
+| Compare only the columns that both writes changed | A counter is the same column in both, and the outbox would need the columns. |
+| Exempt a trigger's update that follows another trigger's update | Counters never conflict, but a trigger that copies a value still reverts a later copy. It also needs a second edit number per key. |
+| Compare every cached row | Chosen. Nothing is reverted, and a contended counter causes refusals with their own message. |
+
+No rule can do better for a counter. `SET n = n + 1` and `SET n = 7` leave the same row versions, and a delayed write looks like a concurrent one. An expected failure demanded that a slow increment beside another writer succeed, while another demanded that a slow overwrite fail. The first was removed.
+
+## Deadlines without the server's clock
+
+The origin used to convert a deadline to the server's wall clock, and a late transaction looked for concurrent writes of its rows. A backward step hid that it was late. PostgreSQL offers no monotonic clock, and `statement_timeout` neither covers the delay before a statement arrives nor ignores the wall clock.
+
+A commit with a permit now has no deadline on the server, since all its rows are compared. One without takes a second round trip for `COMMIT`, which the origin sends only before the deadline. That also protects tables that are not cached. The price is that the locks are held for one more round trip, or for 2 s if the origin is paused then. Treating the origin's last batch as an implicit permit would have saved the round trip, but a frequently written row would have needed this path as well. It was not built.
 
 ## Reads of hot keys
 
