@@ -15,8 +15,9 @@
  *
  * The WAL is a sequence of records, and the standby has a prefix of it. Key 0 is written through
  * fencecache. Key 1 is written by SQL, with or without a wait for the standby. A wait can be
- * canceled, and ends without a warning if synchronous_standby_names is emptied. Either way the
- * write becomes visible although the standby lacks it.
+ * canceled. It ends without a warning if synchronous_standby_names is emptied, or if a logical
+ * subscriber that "*" matches confirms it. The write then becomes visible although the standby
+ * lacks it.
  */
 #include "include/choice.pml"
 
@@ -48,7 +49,7 @@ bool is_promoted, is_confirmed, has_successor_write;
 /* The origin. A barrier is a transaction that only writes WAL and waits for the standby. */
 mtype barrier = IDLE;
 byte barrier_lsn, barrier_position, barrier_count;
-bool is_barrier_canceled;
+bool is_barrier_canceled, has_subscriber_flushed;
 byte replicated_position;
 bool is_stalled; /* The barrier has outlasted the time for which reads wait. */
 
@@ -110,6 +111,8 @@ inline finish_barrier() {
   :: !is_barrier_canceled ->
 #elif defined(MUTANT_FLUSH_NOT_CHECKED)
   :: !is_barrier_canceled && has_standby_names ->
+#elif defined(MUTANT_SUBSCRIBER_CONFIRMS)
+  :: !is_barrier_canceled && has_standby_names && (IS_REPLICATED(barrier_lsn) || has_subscriber_flushed) ->
 #else
   :: !is_barrier_canceled && has_standby_names && IS_REPLICATED(barrier_lsn) ->
 #endif
@@ -120,7 +123,8 @@ inline finish_barrier() {
 #endif
      is_stalled = false
   :: else -> is_stalled = true
-  fi
+  fi;
+  has_subscriber_flushed = false
 }
 
 /* A read of a key whose write has no position waits for a round, so it is not modelled here. */
@@ -189,6 +193,7 @@ inline step_primary() {
   :: barrier == IDLE && barrier_count < BARRIER_COUNT -> start_barrier()
   :: barrier == WAITING && (IS_REPLICATED(barrier_lsn) || !has_standby_names) -> barrier = RETURNED
   :: barrier == WAITING -> barrier = RETURNED; is_barrier_canceled = true
+  :: barrier == WAITING -> barrier = RETURNED; has_subscriber_flushed = true
   :: barrier == WAITING -> is_stalled = true
   :: barrier == RETURNED -> finish_barrier()
   :: writes[API_KEY].state == SEQUENCED && MAY_ACKNOWLEDGE ->

@@ -2,7 +2,6 @@
 
 import os
 import signal
-import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -36,7 +35,6 @@ def create_standby_starter(directory: Path) -> Iterator[StandbyStarter]:
         standby.run_program("pg_ctl", "stop", "--mode=immediate", check=False)
 
 
-@expect_failure("the listed standby is counted as the primary's only receiver")
 def test_commit_is_refused_while_unpromotable_standby_streams_from_unlisted_one(
         database: Database, cluster: Cluster, start_standby: StandbyStarter) -> None:
     install_table(database, cluster)
@@ -44,10 +42,9 @@ def test_commit_is_refused_while_unpromotable_standby_streams_from_unlisted_one(
     cluster.start_nodes("--postgres-url", database.url, "--unpromotable-replica-url", reader.url)
     retry_command(cluster, "GET", "product:1")
 
-    assert not is_acknowledged(cluster)
+    assert "an unlisted standby streams" in wait_for_refusal(cluster)
 
 
-@expect_failure("the silent standby is still counted as one of the primary's receivers")
 def test_commit_is_refused_while_unlisted_standby_replaces_silent_unpromotable_one(
         database: Database, cluster: Cluster, start_standby: StandbyStarter) -> None:
     install_table(database, cluster)
@@ -61,13 +58,13 @@ def test_commit_is_refused_while_unlisted_standby_replaces_silent_unpromotable_o
         database.run_sql("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_replication")
         start_standby(database)
         wait_for_warning(cluster, "the PostgreSQL server is down")
+        wait_for_warning(cluster, "commits are refused")
 
-        assert not is_acknowledged(cluster)
+        assert "an unlisted standby streams" in wait_for_refusal(cluster)
     finally:
         send_signal(process_ids, signal.SIGCONT)
 
 
-@expect_failure("synchronous_standby_names = '*' matches a logical subscriber")
 def test_logical_subscriber_confirms_no_commit(
         database: Database, cluster: Cluster, start_standby: StandbyStarter) -> None:
     database.run_sql("ALTER SYSTEM SET wal_level = logical")
@@ -86,7 +83,9 @@ def test_logical_subscriber_confirms_no_commit(
     retry_put(cluster, "product:2", "{}")
     standby.stop_server()
 
-    assert not is_acknowledged(cluster)
+    assert "matches only physical standbys" in wait_for_refusal(cluster)
+    standby.start_server()
+    retry_put(cluster, "product:2", "{}")
 
 
 def test_installation_without_synchronous_standby_stops_no_read(
@@ -168,12 +167,15 @@ def can_probe(cluster: Cluster) -> bool:
     return False
 
 
-def is_acknowledged(cluster: Cluster, timeout_s: float = 60) -> bool:
-    """Repeats a write for timeout_s, so that a single timeout does not count as a refusal."""
-    deadline = time.monotonic() + timeout_s
-    while time.monotonic() < deadline:
-        with suppress(redis.ResponseError):
+def wait_for_refusal(cluster: Cluster) -> str:
+    """Repeats a write until its error names a cause, and returns that error. No attempt may succeed."""
+    errors: list[str] = []
+
+    def is_refused() -> bool:
+        with pytest.raises(redis.ResponseError) as failure:
             put_value(cluster.connect_gateway(), "product:1", '{"title": "Desk"}')
-            return True
-        time.sleep(0.2)
-    return False
+        errors.append(str(failure.value))
+        return "commits are refused" in errors[-1]
+
+    wait_until(is_refused, "a refusal of commits")
+    return errors[-1]

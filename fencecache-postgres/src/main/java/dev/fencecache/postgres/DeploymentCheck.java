@@ -5,6 +5,7 @@ import dev.fencecache.postgres.failover.FailoverMode;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.failover.Problem;
 import dev.fencecache.postgres.failover.ServerStatus;
+import dev.fencecache.postgres.failover.WalStreams;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
@@ -14,7 +15,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies what the promises need from a PostgreSQL deployment. It changes nothing. */
@@ -56,8 +59,8 @@ public final class DeploymentCheck {
   private final boolean hasWriterEndpoint;
   private final @Nullable AsynchronousStandbys asynchronousStandbys;
 
-  /** The standbys that stream from a listed server, less the listed ones that stream. */
-  private long unlistedCount;
+  /** The listed servers that have answered in their expected role. */
+  private final Map<JdbcUrl, WalStreams> streamsByUrl = new HashMap<>();
 
   /** Creates a check of a deployment with these values of the {@code postgres} settings. */
   public DeploymentCheck(
@@ -111,7 +114,7 @@ public final class DeploymentCheck {
       if (status.isStandby()) {
         addFinding(Severity.ERROR, "primary=" + primaryUrl + " is a standby");
       } else {
-        unlistedCount = status.standbyCount();
+        streamsByUrl.put(primaryUrl, status.streams());
         checkPrimary(connection, standbys, tableNames);
       }
     } catch (SQLException e) {
@@ -146,11 +149,11 @@ public final class DeploymentCheck {
           Severity.WARNING, "autovacuum=off: the space of deleted outbox rows is not reused");
     }
     standbys.forEach(standby -> checkStandby(standby, server.getString("database")));
-    unlistedCount = Math.max(0, unlistedCount);
+    long unlistedCount = countUnlistedStandbys();
     boolean hasStandbys = !standbys.isEmpty() || unlistedCount > 0;
     if (hasStandbys && !server.isTrue("sees_replication")) {
       addFinding(
-          Severity.WARNING,
+          asynchronousStandbys == null ? Severity.ERROR : Severity.WARNING,
           ("the role lacks pg_read_all_stats, so origins cannot verify a standby's confirmations or"
                   + " tell it from a backup. Have an administrator run GRANT pg_read_all_stats TO %s")
               .formatted(server.getString("role_name")));
@@ -164,6 +167,23 @@ public final class DeploymentCheck {
             standbys.stream().filter(Instance::isPromotable).count() + unlistedCount,
             standbys.size() + unlistedCount,
             asynchronousStandbys));
+  }
+
+  /** Counts the WAL senders for which no listed standby names their server as its upstream. */
+  private long countUnlistedStandbys() {
+    long unlistedCount = 0;
+    for (var upstream : streamsByUrl.entrySet()) {
+      long listedCount =
+          streamsByUrl.entrySet().stream()
+              .filter(
+                  standby ->
+                      standby
+                          .getValue()
+                          .streamsFrom(standby.getKey(), upstream.getValue(), upstream.getKey()))
+              .count();
+      unlistedCount += Math.max(0, upstream.getValue().senderIds().size() - listedCount);
+    }
+    return unlistedCount;
   }
 
   private void checkFailoverMode(@Nullable FailoverMode mode, boolean isRequired) {
@@ -210,9 +230,8 @@ public final class DeploymentCheck {
             label + " accepts writes: it is the primary or has been promoted");
         return;
       }
-      unlistedCount += status.standbyCount();
+      streamsByUrl.put(standby.url(), status.streams());
       if (status.isStreaming()) {
-        unlistedCount--;
         addFinding(Severity.OK, label + " is streaming");
       } else {
         addFinding(Severity.WARNING, label + " is not streaming");

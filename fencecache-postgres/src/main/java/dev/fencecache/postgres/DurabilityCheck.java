@@ -4,32 +4,25 @@ import dev.fencecache.postgres.DeploymentCheck.Finding;
 import dev.fencecache.postgres.DeploymentCheck.Severity;
 import dev.fencecache.postgres.failover.AsynchronousStandbys;
 import dev.fencecache.postgres.failover.Problem;
+import dev.fencecache.postgres.failover.SynchronousStandbyNames;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reports whether a failover can lose acknowledged commits. */
 final class DurabilityCheck {
-  /** Without this prefix, {@code synchronous_standby_names} requires one confirmation. */
-  private static final Pattern CONFIRMATION_COUNT =
-      Pattern.compile("\\s*(?:FIRST|ANY)?\\s*(\\d+)\\s*\\(", Pattern.CASE_INSENSITIVE);
-
-  // A logical subscriber or pg_receivewal can confirm a commit instead of a standby.
+  // A logical subscriber or a backup tool confirms commits only if the setting has its name.
   private static final String QUERY =
       Sql.wrapInTransaction(
           """
-          SELECT standby_names, current_setting('synchronous_commit') AS commit_level,
-                 (SELECT count(*) FROM pg_stat_replication
-                   WHERE (application_name IN ('pg_receivewal', 'barman_receive_wal')
-                          OR pid IN (SELECT pid FROM pg_stat_activity WHERE datid IS NOT NULL))
-                     AND (strpos(standby_names, '*') > 0
-                          OR strpos(lower(standby_names), lower(application_name)) > 0)
-                 ) AS other_receiver_count
-            FROM current_setting('synchronous_standby_names') standby_names
+          SELECT current_setting('synchronous_standby_names') AS standby_names,
+                 current_setting('synchronous_commit') AS commit_level,
+                 ARRAY(SELECT a.application_name FROM pg_stat_get_wal_senders() s, pg_stat_get_activity(s.pid) a
+                        WHERE a.datid IS NOT NULL OR (s.flush_lsn IS NOT NULL AND s.replay_lsn IS NULL)
+                 ) AS other_names
           """);
 
   private DurabilityCheck() {}
@@ -51,15 +44,20 @@ final class DurabilityCheck {
       return checkAsynchronousReplication(promotableCount, asynchronousStandbys);
     }
     String label = "synchronous_standby_names=" + Sql.quoteLiteral(standbyNames);
-    Matcher matcher = CONFIRMATION_COUNT.matcher(standbyNames);
-    long confirmationCount = matcher.lookingAt() ? Long.parseLong(matcher.group(1)) : 1;
-    long receiverCount = standbyCount + row.getLong("other_receiver_count");
+    var names = SynchronousStandbyNames.parseSetting(standbyNames);
+    long confirmationCount = names.confirmationCount();
+    List<String> otherNames = row.getStrings("other_names");
+    long receiverCount = standbyCount + otherNames.stream().filter(names::containsName).count();
     String commitLevel = row.getString("commit_level");
     String sqlWarning =
         commitLevel.equals("on") || commitLevel.equals("remote_apply")
             ? ""
             : "; with synchronous_commit=%s it can lose commits in plain SQL"
                 .formatted(commitLevel);
+    if (sqlWarning.isEmpty() && standbyNames.contains("*") && !otherNames.isEmpty()) {
+      sqlWarning =
+          "; it can lose commits in plain SQL, for which * also matches receivers=" + otherNames;
+    }
     if (confirmationCount < receiverCount) {
       return new Finding(
           Severity.WARNING,

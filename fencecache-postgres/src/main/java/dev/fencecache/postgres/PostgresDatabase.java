@@ -95,6 +95,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private long pollStartNanos;
   private long standbyCount;
   private boolean isPolling;
+  private boolean isWritingWal;
   private boolean hasLoggedReplayWait;
 
   /**
@@ -451,9 +452,14 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
         && !primary.startTime().equals(status.startTime())) {
       executor.abortConnectionsOpenedBefore(startNanos);
     }
-    if (status.standbyCount() != standbyCount) {
-      standbyCount = status.standbyCount();
+    if (status.getStandbyCount() != standbyCount) {
+      standbyCount = status.getStandbyCount();
       replication.requestBarrier();
+    }
+    if (machine.needsWal() && !isWritingWal) {
+      isWritingWal = true;
+      executor.submitTask(
+          ReplicationBarrier::writeWal, _ -> isWritingWal = false, _ -> isWritingWal = false);
     }
   }
 

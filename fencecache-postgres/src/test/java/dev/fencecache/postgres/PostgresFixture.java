@@ -257,6 +257,20 @@ abstract class PostgresFixture {
     new Installer(connection).runScript(Files.readString(script));
   }
 
+  /** Returns the primary as the role {@code clerk}, which lacks only pg_read_all_stats. */
+  Instance createUnprivilegedInstance() throws SQLException {
+    runSql(
+        """
+        DROP ROLE IF EXISTS clerk; CREATE ROLE clerk LOGIN PASSWORD 'secret';
+        GRANT ALL ON SCHEMA fencecache, public TO clerk;
+        GRANT ALL ON ALL TABLES IN SCHEMA fencecache, public TO clerk;
+        GRANT ALL ON ALL SEQUENCES IN SCHEMA fencecache TO clerk;
+        GRANT ALL ON ALL FUNCTIONS IN SCHEMA fencecache TO clerk
+        """);
+    String url = server.getUrl().replaceAll("user=.*", "user=clerk&password=secret");
+    return new Instance(PRIMARY_ID, new JdbcUrl(url), true);
+  }
+
   LocalServer startStandby() throws IOException {
     LocalServer standby = registerResource(server.createStandby(findFreePort()));
     standby.start();

@@ -112,6 +112,19 @@ class StandbyLossIT extends PostgresFixture {
         });
   }
 
+  @Test
+  void commitsWithoutStatisticsPrivilegeOnlyWhileNoStandbyStreams() throws Exception {
+    TestOrigin origin = startDefaultOrigin(List.of(createUnprivilegedInstance()));
+    assertServes(origin);
+
+    startStandby();
+
+    waitUntil(() -> origin.listProblems().equals(List.of(Problem.REPLICATION_HIDDEN)));
+    assertThatThrownBy(() -> origin.commit(createWrite("product:2", null)))
+        .hasMessageContainingAll("UNAVAILABLE", "pg_read_all_stats");
+    assertThat(origin.canProbe()).isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"pg_basebackup", "pg_receivewal"})
   void takesNoBackupToolForStandby(String program) throws Exception {

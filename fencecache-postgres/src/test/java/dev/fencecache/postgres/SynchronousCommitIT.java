@@ -16,6 +16,7 @@ import dev.fencecache.postgres.failover.Problem;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.local.LocalServer;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -206,6 +207,54 @@ class SynchronousCommitIT extends PostgresFixture {
 
     assertThat(canCommit(origin)).isTrue();
     assertThat(origin.listProblems()).isEmpty();
+  }
+
+  @Test
+  void refusesCommitsUntilRoleSeesConfirmations() throws Exception {
+    closeResource(origin);
+    origin = startDefaultOrigin(List.of(createUnprivilegedInstance(), instances.getLast()));
+
+    waitUntil(() -> origin.listProblems().equals(List.of(Problem.REPLICATION_HIDDEN)));
+    assertThat(TestOrigin.getOutcome(origin.startCommit(transaction))).isEqualTo("UNAVAILABLE");
+    assertThat(origin.readText("product:1")).contains("10");
+    runSql("GRANT pg_read_all_stats TO clerk");
+    waitUntil(() -> canCommit(origin));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*", "ANY 2 (*)"})
+  void countsBackupToolOnlyIfSettingNamesIt(String setting) throws Exception {
+    Path directory = server.getDirectory().resolve("wal-" + System.nanoTime());
+    runShell("mkdir -m 700 %1$s && chown --reference=data %1$s".formatted(directory));
+    var tool =
+        CompletableFuture.runAsync(
+            () ->
+                server.runProgram(
+                    "pg_receivewal", "-D", directory.toString(), "--no-loop", "--synchronous"));
+    try {
+      waitForSenders("state = 'streaming' AND flush_lsn IS NOT NULL", 2);
+      if (setting.equals("*")) {
+        waitUntil(() -> canCommit(origin));
+        standby.crash();
+        waitForSenders("true", 1);
+      } else {
+        server.changeSetting("synchronous_standby_names", setting);
+        waitForSenders("sync_state = 'quorum'", 2);
+      }
+
+      CompletableFuture<Receipt> commit = origin.startCommit(transaction);
+      waitUntil(
+          () -> commit.state() == State.SUCCESS || origin.hasProblem(Problem.REPLICATION_STALLED));
+
+      assertThat(commit.state())
+          .as("commit that too few standbys have")
+          .isNotEqualTo(State.SUCCESS);
+      server.changeSetting("synchronous_standby_names", setting.replace("*", "*, PG_RECEIVEWAL"));
+      waitUntil(() -> canCommit(origin));
+    } finally {
+      runSql("SELECT pg_terminate_backend(pid) FROM pg_stat_replication");
+      tool.exceptionally(_ -> null).join();
+    }
   }
 
   @Test

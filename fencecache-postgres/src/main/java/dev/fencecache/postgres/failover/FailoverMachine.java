@@ -37,6 +37,12 @@ public final class FailoverMachine {
   /** Exceeds a poll's interval and two timeouts, so only a pause of this process reaches it. */
   static final Duration MAX_OBSERVATION_AGE = Duration.ofMillis(2500);
 
+  /**
+   * Commits wait this long for the proof that a new WAL sender is a listed standby's, and are then
+   * refused until it succeeds. No promise depends on this value.
+   */
+  static final Duration ATTRIBUTION_TIMEOUT = Duration.ofSeconds(2);
+
   /** What the origin does with a call. */
   public enum State {
     /** Fails it, and reconnects. */
@@ -177,9 +183,20 @@ public final class FailoverMachine {
    */
   public Decision decideCommit(long calledAtNanos, boolean isSynchronous) {
     Decision decision = decideProbe(calledAtNanos);
-    return decision.state != State.PRIMARY || isSynchronous
+    return decision.state != State.PRIMARY || (isSynchronous && !isReplicationHidden())
         ? decision
         : checkAsynchronousCommit(calledAtNanos);
+  }
+
+  /** Returns whether commits depend on a {@link SenderAttribution} that needs new WAL. */
+  public boolean needsWal() {
+    return primary != null
+        && !primary.hasSynchronousStandbys()
+        && !allowsAsynchronousStandbys
+        && otherInstances.stream().noneMatch(Instance::isPromotable)
+        && listUpstreams().stream()
+            .map(observations::getAttribution)
+            .anyMatch(SenderAttribution::needsMessages);
   }
 
   /** Returns the problems of a server in the state {@code PRIMARY}, with their details. */
@@ -188,14 +205,14 @@ public final class FailoverMachine {
     if (primary == null) {
       return warnings;
     }
-    if (!primary.hasSynchronousStandbys()) {
+    if (!primary.hasSynchronousStandbys() || isReplicationHidden()) {
       Decision decision = checkAsynchronousCommit(firstRoundNanos);
       if (decision.problem != null) {
         warnings.put(decision.problem, decision.detail);
       }
     }
     if (primary.mode() == null
-        && (hasEndpoint() || !otherInstances.isEmpty() || countStreamingStandbys() > 0)) {
+        && (hasEndpoint() || !otherInstances.isEmpty() || hasStreamingStandby())) {
       warnings.put(Problem.FAILOVER_MODE_MISSING, describeInstance(instance));
     }
     return warnings;
@@ -260,10 +277,11 @@ public final class FailoverMachine {
                 : " leads to another server"));
   }
 
-  /** Standbys have no identity on the primary, so an unlisted one shows only in their count. */
   private Decision checkAsynchronousCommit(long calledAtNanos) {
     if (allowsAsynchronousStandbys) {
       return Decision.PRIMARY;
+    } else if (primary != null && primary.hasSynchronousStandbys() && isReplicationHidden()) {
+      return Decision.ofRefusal(Problem.REPLICATION_HIDDEN, describeInstance(instance));
     }
     for (Instance other : otherInstances) {
       if (other.isPromotable()) {
@@ -271,39 +289,47 @@ public final class FailoverMachine {
             Problem.ASYNCHRONOUS_STANDBY, describeInstance(other) + " is promotable");
       }
     }
-    if (observations.findObservation(instance.nodeId()) == null) {
+    Observation own = observations.findObservation(instance.nodeId());
+    if (!isRecent(own, MAX_OBSERVATION_AGE, calledAtNanos)) {
       return Decision.CHECKING;
-    } else if (countStreamingStandbys()
-        <= otherInstances.stream().filter(this::mayStream).count()) {
-      return Decision.PRIMARY;
     }
-    // The two ends of a connection are polled at different times.
+    Decision decision = Decision.PRIMARY;
+    for (Instance upstream : listUpstreams()) {
+      SenderAttribution senders = observations.getAttribution(upstream);
+      if (!senders.hasUnattributedSender()) {
+        continue;
+      } else if (clock.readNanos() - Math.max(senders.getUnattributedSinceNanos(), firstRoundNanos)
+          > ATTRIBUTION_TIMEOUT.toNanos()) {
+        return Decision.ofRefusal(
+            isReplicationHidden() ? Problem.REPLICATION_HIDDEN : Problem.ASYNCHRONOUS_STANDBY,
+            "an unlisted standby streams from "
+                + describeInstance(upstream)
+                + ", or a listed one is silent or has another address in primary_conninfo");
+      }
+      decision = Decision.CHECKING;
+    }
+    return decision;
+  }
+
+  /** Returns this instance and the standbys that can pass on its WAL. */
+  private List<Instance> listUpstreams() {
     return observations.getInstances().stream()
-            .map(any -> observations.findObservation(any.nodeId()))
-            .allMatch(
-                observation -> observation != null && isStartedAfter(observation, calledAtNanos))
-        ? Decision.ofRefusal(Problem.ASYNCHRONOUS_STANDBY, "an unlisted standby is streaming")
-        : Decision.CHECKING;
+        .filter(
+            listed -> {
+              ServerStatus status = observations.findStatus(listed.nodeId());
+              return listed.equals(instance) || (status != null && status.isStreaming());
+            })
+        .toList();
   }
 
-  /** Includes the standbys in cascade. */
-  private long countStreamingStandbys() {
+  private boolean isReplicationHidden() {
     ServerStatus own = observations.findLastStatus(instance.nodeId());
-    long count = own == null ? 0 : own.standbyCount();
-    for (Instance other : otherInstances) {
-      ServerStatus status = observations.findStatus(other.nodeId());
-      count += status != null && status.isStreaming() ? status.standbyCount() : 0;
-    }
-    return count;
+    return own != null && !own.streams().isVisible();
   }
 
-  /** The WAL sender of a silent standby remains until {@code wal_sender_timeout}. */
-  private boolean mayStream(Instance standby) {
-    Observation observation = observations.findObservation(standby.nodeId());
-    ServerStatus status = observations.findLastStatus(standby.nodeId());
-    return status != null
-        && status.isStreaming()
-        && !(observation instanceof Failure failure && !failure.isTimeout());
+  private boolean hasStreamingStandby() {
+    ServerStatus own = observations.findLastStatus(instance.nodeId());
+    return own != null && own.getStandbyCount() > 0;
   }
 
   private boolean isRecent(@Nullable Observation observation, Duration maxAge, long calledAtNanos) {

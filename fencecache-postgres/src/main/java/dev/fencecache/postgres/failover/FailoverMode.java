@@ -86,7 +86,7 @@ public enum FailoverMode {
 
   private static boolean hasStandbys(Connection connection) throws SQLException {
     ServerStatus status = ServerStatus.fetch(connection);
-    return status.standbyCount() > 0
+    return status.getStandbyCount() > 0
         || Sql.queryRow(connection, REPLICATION_QUERY).isTrue("is_configured")
         || (status.isInstalled()
             && Sql.queryRows(connection, RECORDED_STANDBY_QUERY).stream()

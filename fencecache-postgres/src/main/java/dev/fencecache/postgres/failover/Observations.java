@@ -19,6 +19,7 @@ public final class Observations {
   private final List<Instance> instances;
   private final Map<String, Observation> lastObservations = new HashMap<>();
   private final Map<String, Reply> lastReplies = new HashMap<>();
+  private final Map<String, SenderAttribution> attributionsByNodeId = new HashMap<>();
 
   /** Maps a {@link PrimaryStatus#getTermId} to the node whose server accepted writes after it. */
   private final LinkedHashMap<String, String> successorIdsByTermId = new LinkedHashMap<>();
@@ -38,6 +39,20 @@ public final class Observations {
         recordReplacedTerms(instance.nodeId(), reply.status());
       }
       lastReplies.put(instance.nodeId(), reply);
+      getAttribution(instance).onSenders(reply);
+    }
+    ServerStatus status = findStatus(instance.nodeId());
+    for (Instance upstream : instances) {
+      ServerStatus upstreamStatus = findLastStatus(upstream.nodeId());
+      boolean isDirect =
+          status != null
+              && upstreamStatus != null
+              && status
+                  .streams()
+                  .streamsFrom(instance.url(), upstreamStatus.streams(), upstream.url());
+      getAttribution(upstream)
+          .onReceiver(
+              instance.nodeId(), status != null && isDirect ? status.streams().receiver() : null);
     }
   }
 
@@ -84,6 +99,11 @@ public final class Observations {
   /** Returns the node whose server has replaced {@code primary}, even if that is now silent. */
   @Nullable String findSuccessorId(PrimaryStatus primary) {
     return successorIdsByTermId.get(primary.getTermId());
+  }
+
+  /** Returns what is proven about the standbys that stream directly from {@code upstream}. */
+  SenderAttribution getAttribution(Instance upstream) {
+    return attributionsByNodeId.computeIfAbsent(upstream.nodeId(), _ -> new SenderAttribution());
   }
 
   private ServerStatus getLastStatus(String nodeId) {

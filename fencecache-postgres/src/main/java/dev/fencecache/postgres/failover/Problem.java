@@ -31,7 +31,10 @@ public enum Problem {
           + " them; set it, or set postgres.asynchronous_standbys to never_promoted or accept_loss"),
   REPLICATION_STALLED(
       "commits are refused, because the standbys in synchronous_standby_names confirm nothing; start"
-          + " one, or change that setting"),
+          + " one, or change that setting, in which * matches only physical standbys"),
+  REPLICATION_HIDDEN(
+      "commits are refused, because the origins' role cannot see which standbys have them; grant it"
+          + " pg_read_all_stats"),
   FAILOVER_MODE_MISSING(
       "PostgreSQL has standbys or a writer endpoint, so \"fencecache postgres install\" needs"
           + " \"--failover fenced\" if a tool or platform stops the old primary before it promotes,"

@@ -4,6 +4,7 @@ import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 
 /**
  * What one PostgreSQL server says about its role. The query needs no schema and takes no lock.
@@ -13,8 +14,6 @@ import java.sql.SQLException;
  * @param startTime differs after each restart
  * @param systemId is the same for all physical copies, whose timelines alone are comparable
  * @param isInstalled whether the database has the schema {@code fencecache}
- * @param isStreaming whether it is a standby that receives WAL
- * @param standbyCount how many standbys stream directly from it
  */
 public record ServerStatus(
     boolean isStandby,
@@ -22,11 +21,8 @@ public record ServerStatus(
     String startTime,
     long systemId,
     boolean isInstalled,
-    boolean isStreaming,
-    long standbyCount) {
+    WalStreams streams) {
   // A standby's control file shows a new timeline only after a page has been written.
-  // A logical sender has a database. Backup tools report no replay position, but without
-  // pg_read_all_stats only their names are visible.
   private static final String QUERY =
       Sql.wrapInTransaction(
           """
@@ -37,26 +33,33 @@ public record ServerStatus(
                                            (pg_control_checkpoint()).timeline_id, received_tli))
                       ELSE left(pg_walfile_name(pg_current_wal_lsn()), 8) END AS timeline,
                  EXISTS (SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-                          WHERE nspname = 'fencecache' AND relname = 'history') AS is_installed,
-                 receiver.pid IS NOT NULL AS is_streaming,
-                 (SELECT count(*) FROM pg_stat_get_wal_senders() s, pg_stat_get_activity(s.pid) a
-                   WHERE a.datid IS NULL
-                     AND (s.replay_lsn IS NOT NULL OR (s.state IS NULL AND a.application_name
-                            NOT IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal')))
-                 ) AS standby_count
-            FROM pg_is_in_recovery() is_standby LEFT JOIN pg_stat_wal_receiver receiver ON is_standby
-          """);
+                          WHERE nspname = 'fencecache' AND relname = 'history') AS is_installed
+            FROM pg_is_in_recovery() is_standby LEFT JOIN pg_stat_wal_receiver receiver ON is_standby;
+          """
+              + WalStreams.SENDER_QUERY
+              + ";"
+              + WalStreams.RECEIVER_QUERY);
 
   public static ServerStatus fetch(Connection connection) throws SQLException {
-    Row row = Sql.queryRow(connection, QUERY);
+    List<List<Row>> results = Sql.runStatements(connection, QUERY).reversed();
+    Row row = results.get(2).getFirst();
     return new ServerStatus(
         row.isTrue("is_standby"),
         Long.parseLong(row.getString("timeline"), 16),
         row.getString("start_time"),
         row.getLong("system_identifier"),
         row.isTrue("is_installed"),
-        row.isTrue("is_streaming"),
-        row.getLong("standby_count"));
+        WalStreams.decodeRows(results.get(1).getFirst(), results.get(0).getFirst()));
+  }
+
+  /** Returns whether it is a standby that receives WAL. */
+  public boolean isStreaming() {
+    return streams.receiver() != null;
+  }
+
+  /** Returns how many standbys stream directly from it. */
+  public int getStandbyCount() {
+    return streams.senderIds().size();
   }
 
   /** Returns whether a promotion has happened after the one that began {@code primary}. */

@@ -132,6 +132,10 @@ public final class JdbcUrl {
     }
   }
 
+  public String getHost() {
+    return host;
+  }
+
   public int getPort() {
     return port;
   }

@@ -307,7 +307,17 @@ final class FailoverSimulation {
     }
     var status =
         new ServerStatus(
-            server.isStandby, server.timeline, server.startTime, 1, true, server.isStandby, 0);
+            server.isStandby,
+            server.timeline,
+            server.startTime,
+            1,
+            true,
+            new WalStreams(
+                true,
+                Set.of(),
+                null,
+                new WalStreams.Address("", 5432),
+                server.isStandby ? new WalStreams.Receiver(server.startTime, null, null) : null));
     return new Poll(
         new Observation.Reply(
             startedAt,
