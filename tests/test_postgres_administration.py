@@ -117,7 +117,6 @@ def test_restore_in_one_transaction_has_no_deadlock(database: Database, cluster:
         raise RuntimeError(f"no restore succeeded: {result.stderr}")
 
 
-@expect_failure("the catalog shows only the GRANT, which invalidates nothing", is_race=True)
 def test_write_without_trigger_flag_is_noticed_next_to_grant(database: Database, cluster: Cluster) -> None:
     database.run_sql("CREATE TABLE product (id int PRIMARY KEY, price int); INSERT INTO product VALUES (1, 10)")
     database.serve_table("product", cluster)

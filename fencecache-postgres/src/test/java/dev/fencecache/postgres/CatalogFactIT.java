@@ -19,6 +19,9 @@ class CatalogFactIT extends PostgresFixture {
   private static final String SET_FLAG_SQL =
       "UPDATE pg_class SET relhastriggers = %s WHERE oid = '%s'::regclass;";
 
+  private static final String CONFIRM_MIGRATION_SQL =
+      "SELECT fencecache.confirm_migration('product'), fencecache.confirm_migration('book');";
+
   private TestOrigin origin;
   private LogPosition start;
 
@@ -109,10 +112,65 @@ class CatalogFactIT extends PostgresFixture {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "GRANT SELECT ON product TO PUBLIC",
+        "ALTER TABLE product ADD note text",
+        "ALTER TABLE product OWNER TO pg_monitor"
+      })
+  void invalidatesTableAfterTriggerFlagIsRestoredBesideMigration(String statement)
+      throws SQLException {
+    runSql(
+        "BEGIN;"
+            + SET_FLAG_SQL.formatted(false, "product")
+            + "UPDATE product SET price = 77;"
+            + SET_FLAG_SQL.formatted(true, "product")
+            + statement
+            + "; COMMIT");
+
+    assertThat(origin.listInvalidations(start)).containsExactly("product:*");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "GRANT SELECT ON product, book, book_low TO PUBLIC",
         "ALTER TABLE product ADD note text, ADD CHECK (stock >= 0), SET (fillfactor = 90)",
         "ALTER TABLE product OWNER TO pg_monitor",
-        "ALTER TABLE product REPLICA IDENTITY FULL",
+        "ALTER TABLE product REPLICA IDENTITY FULL"
+      })
+  void invalidatesNothingAfterConfirmedMigration(String statement) throws SQLException {
+    runSql("BEGIN;" + statement + ";" + CONFIRM_MIGRATION_SQL + "COMMIT");
+
+    assertThat(origin.listInvalidations(start)).isEmpty();
+  }
+
+  @Test
+  void invalidatesTableAfterChangeThatConfirmationDoesNotCover() throws SQLException {
+    runSql("BEGIN;" + CONFIRM_MIGRATION_SQL + "GRANT SELECT ON product TO PUBLIC; COMMIT");
+    assertThat(origin.listInvalidations(start)).containsExactly("product:*");
+    LogPosition granted = origin.probe();
+
+    runSql("BEGIN; TRUNCATE product;" + CONFIRM_MIGRATION_SQL + "COMMIT");
+
+    assertThat(origin.listInvalidations(granted)).containsExactly("product:*");
+  }
+
+  @Test
+  void servesTableAfterItsObjectsAreReassigned() throws SQLException {
+    runSql("CREATE ROLE former_owner; ALTER TABLE product OWNER TO former_owner");
+    LogPosition before = origin.probe();
+
+    runSql("REASSIGN OWNED BY former_owner TO pg_monitor; DROP ROLE former_owner");
+    assertThat(origin.listInvalidations(before)).containsExactly("product:*");
+    LogPosition reassigned = origin.probe();
+    runSql("UPDATE product SET price = 77 WHERE id = 1");
+
+    assertThat(origin.listInvalidations(reassigned)).containsExactly("product:1");
+    assertThat(origin.readText("product:1")).contains("77");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "ALTER TABLE book ADD FOREIGN KEY (shelf) REFERENCES product",
         "ALTER COLLATION shop_order RENAME TO shelf_order",
         "REINDEX TABLE product",

@@ -103,7 +103,8 @@ class ColumnSwapIT extends ViewFixture {
   private void assertInvalidatesListing(String statements) throws SQLException {
     LogPosition start = origin.probe();
 
-    runSql(statements);
+    // Otherwise an update of pg_class would invalidate every view, whatever the trigger had read.
+    runSql("BEGIN;" + statements + "SELECT fencecache.confirm_migration('product'); COMMIT");
 
     assertThat(origin.listInvalidations(start)).contains("top:*").doesNotContain("page:*");
   }

@@ -9,12 +9,15 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes that other programs make to the schema {@code fencecache}. */
 class OwnSchemaIT extends ViewFixture {
   private static final String REPLACE_RECORDER =
       "CREATE OR REPLACE FUNCTION RECORDER() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'";
+  private static final String DISCARDING_RULE =
+      "CREATE RULE discard AS ON INSERT TO fencecache.outbox DO INSTEAD NOTHING";
   private static final String UPDATE = "UPDATE product SET title = 'Chair' WHERE id = 42";
 
   private TestOrigin origin;
@@ -45,6 +48,8 @@ class OwnSchemaIT extends ViewFixture {
         "TRUNCATE fencecache.bulk_write",
         "SELECT setval('fencecache.write_number', 2)",
         "ALTER SEQUENCE fencecache.write_number RESTART",
+        "BEGIN; " + DISCARDING_RULE + "; DROP RULE discard ON fencecache.outbox; COMMIT",
+        "ALTER TABLE fencecache.write_summary ALTER write_count TYPE bigint USING 0",
         "ALTER FUNCTION RECORDER SECURITY INVOKER; ALTER FUNCTION RECORDER SECURITY DEFINER"
       })
   void startsUnrelatedHistoryAfterChange(String statements) throws SQLException {
@@ -70,6 +75,34 @@ class OwnSchemaIT extends ViewFixture {
     assertThatThrownBy(() -> origin.read("product:42"))
         .hasMessageContainingAll("NOT_SERVED", "schema fencecache");
     installTables();
+
+    assertUnrelatedHistory();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "rule discard | " + DISCARDING_RULE + " | DROP RULE discard ON fencecache.outbox",
+        "trigger discard"
+            + " | CREATE FUNCTION discard() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';"
+            + " CREATE TRIGGER discard BEFORE INSERT ON fencecache.outbox FOR EACH ROW EXECUTE FUNCTION discard()"
+            + " | DROP FUNCTION discard CASCADE",
+        "inheritance | CREATE TABLE child () INHERITS (fencecache.write_summary) | DROP TABLE child",
+        "one_row | CREATE UNIQUE INDEX one_row ON fencecache.outbox (key) WHERE key = 'row:0'"
+            + " | DROP INDEX fencecache.one_row"
+      })
+  void refusesReadsAndInstallUntilForeignObjectIsRemoved(
+      String expectedName, String creation, String removal) throws SQLException {
+    runSql(creation);
+    TestOrigin.waitUntil(origin::canProbe);
+
+    assertThatThrownBy(() -> origin.read("product:42"))
+        .hasMessageContainingAll("NOT_SERVED", "schema fencecache");
+    assertThatThrownBy(this::installTables).hasMessageContainingAll(expectedName, "remove them");
+    runSql("ROLLBACK");
+    runSql(removal);
 
     assertUnrelatedHistory();
   }
@@ -103,12 +136,15 @@ class OwnSchemaIT extends ViewFixture {
     closeResource(origin);
     runSql("GRANT SELECT ON ALL TABLES IN SCHEMA fencecache TO PUBLIC");
     runSql("VACUUM (FULL, FREEZE) pg_proc, pg_trigger, pg_sequence, fencecache.write_summary");
+    runSql("REINDEX SCHEMA CONCURRENTLY fencecache");
     installViews("\"title\": {\"table\": \"product\", \"columns\": [\"title\"]}");
 
     origin = startPrimaryOrigin();
 
     assertThat(origin.probe().historyId()).isEqualTo(start.historyId());
-    assertThat(origin.listInvalidations(start)).containsExactly("title:*");
+    // The GRANT has rewritten the pg_class row of reserved_row.
+    assertThat(origin.listInvalidations(start))
+        .containsExactlyInAnyOrder("title:*", "__fencecache:*");
   }
 
   private void changeSchema(String statements) throws SQLException {

@@ -72,7 +72,8 @@ class PlainSqlIT extends PostgresFixture {
           part:*              | ALTER TYPE color RENAME VALUE 'red' TO 'crimson'
           ``                  | ALTER TYPE color ADD VALUE 'blue' BEFORE 'red'
           ``                  | CREATE TABLE part_new PARTITION OF part DEFAULT
-          ``                  | ALTER TABLE part_low RENAME TO part_first
+          part:*              | ALTER TABLE part_low RENAME TO part_first
+          ``                  | BEGIN; ALTER TABLE part_low RENAME TO part_first; SELECT fencecache.confirm_migration('part'); COMMIT
           ``                  | ALTER TABLE product ALTER price SET DEFAULT 1, ALTER price SET NOT NULL
           ``                  | GRANT SELECT (price) ON product TO PUBLIC
           ``                  | VACUUM (FREEZE, ANALYZE)

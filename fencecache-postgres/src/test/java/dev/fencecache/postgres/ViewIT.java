@@ -61,7 +61,8 @@ class ViewIT extends ViewFixture {
           top:7 top:8              | UPDATE product SET category_id = 8 WHERE id = 43
           page:42 slug:lamp top:7  | DELETE FROM product WHERE id = 42
           ``                       | UPDATE variant SET stock = 3; UPDATE seller SET iban = '', name = name
-          ``                       | ALTER TABLE product ADD weight integer DEFAULT 1, DROP details
+          ``                       | ALTER TABLE product DROP details
+          ``                       | BEGIN; ALTER TABLE product ADD weight integer DEFAULT 1; SELECT fencecache.confirm_migration('product'); COMMIT
           page:*                   | TRUNCATE variant
           """)
   void invalidatesOnlyKeysThatUseChangedColumns(String expectedKeys, String statement)

@@ -69,8 +69,8 @@ BEGIN
 END $$;
 
 -- Returns the facts of one table: its columns, and the storage and trigger of each partition. A
--- trigger's xmin shows that it was disabled for a while. So can the xmin of a pg_class row, which
--- follows a hash of what ordinary DDL changes with it. See describe_change.
+-- trigger's xmin shows that it was disabled for a while. So can the xmin of a pg_class row, since
+-- nothing else remains of an update that turned relhastriggers off and on again.
 CREATE OR REPLACE FUNCTION fencecache.describe_source(source fencecache.source_table) RETURNS text[]
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -169,11 +169,8 @@ BEGIN
                   ELSE format('the storage of %s (TRUNCATE, a rewrite or a partition)#%s:%s:%s',
                               subject, c.oid, c.relfilenode, CASE WHEN c.relispartition THEN
                                 (SELECT i.xmin FROM pg_inherits i WHERE i.inhrelid = c.oid) END) END)
-                 || array_agg(format('the pg_class row of %s#%s:%s:%s', subject, c.oid, hash_record(ROW(
-                      -- A change of the name, schema or owner rewrites the row type too.
-                      (SELECT t.xmin FROM pg_type t WHERE t.oid = c.reltype),
-                      c.relacl, c.reloptions, c.relnatts, c.relchecks, c.relfilenode, c.relhasrules,
-                      c.relhassubclass, c.relreplident, c.relforcerowsecurity)), c.xmin))
+                 || array_agg(format('the pg_class row of %s#%s:%s', subject, c.oid, c.xmin))
+                      FILTER (WHERE c.relkind = 'r')
                  || array_agg(coalesce(
              (SELECT format('the trigger of %s#%s:%s', subject, c.oid, t.xmin) FROM pg_trigger t
                WHERE t.tgrelid = c.oid AND t.tgname = 'fencecache_record_write' AND t.tgenabled = 'A'
@@ -202,12 +199,24 @@ END $$;
 CREATE OR REPLACE FUNCTION fencecache.find_problem(facts text[]) RETURNS text
 LANGUAGE sql IMMUTABLE AS $$ SELECT CASE WHEN starts_with(facts[1], '!') THEN substr(facts[1], 2) END $$;
 
+-- Returns those of the virtual transaction ids that are open. An id survives PREPARE TRANSACTION, but
+-- not a restart or promotion.
+CREATE OR REPLACE FUNCTION fencecache.list_open_writers(writer_ids text[]) RETURNS text[] LANGUAGE plpgsql AS $$
+BEGIN
+  IF pg_is_in_recovery() THEN
+    RETURN '{}';
+  END IF;
+  RETURN ARRAY(SELECT id FROM unnest(writer_ids) id
+                WHERE id IN (SELECT virtualtransaction FROM pg_locks) AND (SELECT fencecache.has_current_history()));
+END $$;
+
 -- Whether each visible change to these keys' values is in the outbox or in a batch.
 CREATE OR REPLACE FUNCTION fencecache.is_tracked(cached fencecache.cached_table) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN fencecache.find_problem(cached.fingerprint) IS NULL
      AND cached.fingerprint = fencecache.list_facts(cached.key_prefix)
+     AND (cached.unrecorded_writers = '{}' OR cached.unrecorded_writers = fencecache.list_open_writers(cached.unrecorded_writers))
      AND NOT EXISTS (SELECT FROM fencecache.bulk_write WHERE key_prefix IN (cached.key_prefix, '')
                         AND transaction_id IS DISTINCT FROM pg_current_xact_id_if_assigned());
 END $$;
@@ -220,13 +229,30 @@ EXCEPTION WHEN lock_not_available THEN
   RETURN false;
 END $$;
 
--- Returns the old facts of the pg_class rows that were rewritten with the same hash. Those can have
--- had relhastriggers = false.
-CREATE OR REPLACE FUNCTION fencecache.list_rewritten_classes(old_facts text[], new_facts text[])
-RETURNS SETOF text LANGUAGE sql IMMUTABLE AS $$
-  SELECT fact FROM (SELECT unnest(old_facts) EXCEPT SELECT unnest(new_facts)) removed (fact)
-   WHERE starts_with(fact, 'the pg_class row ') AND substring(fact FROM '^.*:') IN (
-           SELECT substring(new_fact FROM '^.*:') FROM unnest(new_facts) new_fact)
+-- States that no program has turned relhastriggers off for the table or a partition. A migration calls
+-- it after its last statement, so that its update of pg_class alone invalidates nothing.
+CREATE OR REPLACE FUNCTION fencecache.confirm_migration(table_id regclass) RETURNS void
+LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+  DELETE FROM fencecache.confirmed_class WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = class_id);
+  INSERT INTO fencecache.confirmed_class
+  SELECT oid, xmin FROM pg_class WHERE oid = ANY (table_id::oid || ARRAY(SELECT relid::oid FROM pg_partition_tree(table_id)))
+  ON CONFLICT (class_id) DO UPDATE SET row_version = excluded.row_version;
+$$;
+
+-- Returns the table or partition that a fact about its storage, trigger or pg_class row concerns.
+CREATE OR REPLACE FUNCTION fencecache.parse_table_id(fact text) RETURNS oid LANGUAGE sql IMMUTABLE AS $$
+  SELECT CASE WHEN fact ~ '^the (storage|trigger|pg_class row) ' THEN split_part(split_part(fact, '#', -1), ':', 1)::oid END
+$$;
+
+-- Returns the new facts of the triggers and pg_class rows that were rewritten. Writes can have gone
+-- unrecorded in between.
+CREATE OR REPLACE FUNCTION fencecache.list_rewritten_facts(old_facts text[], new_facts text[])
+RETURNS SETOF text LANGUAGE sql STABLE AS $$
+  SELECT fact FROM (SELECT unnest(new_facts) EXCEPT SELECT unnest(old_facts)) added (fact)
+   WHERE fact ~ '^the (trigger|pg_class row) '
+     AND fencecache.parse_table_id(fact) IN (SELECT fencecache.parse_table_id(unnest(old_facts)))
+     AND NOT (starts_with(fact, 'the pg_class row ') AND split_part(fact, '#', -1) IN (
+               SELECT concat(class_id, ':', row_version) FROM fencecache.confirmed_class))
 $$;
 
 -- Returns the differences that can have changed a value, or NULL. A new enum label is in no cached
@@ -246,23 +272,28 @@ LANGUAGE sql AS $$
               WHERE NOT starts_with(fact, 'the pg_class row ')
                 AND (has_renumbered_write OR NOT starts_with(fact, 'the catalog row '))
              UNION ALL
-             SELECT fencecache.list_rewritten_classes(old_facts, new_facts)
+             SELECT fencecache.list_rewritten_facts(old_facts, new_facts)
              UNION ALL
              SELECT fact FROM (SELECT unnest(new_facts) EXCEPT SELECT unnest(old_facts)) added (fact)
               WHERE CASE WHEN fact ~ '^the (storage|trigger) '
-                         THEN NOT fencecache.is_empty_partition(substring(fact FROM '^.*#([0-9]+)')::oid)
+                         THEN NOT fencecache.is_empty_partition(fencecache.parse_table_id(fact))
                          ELSE fact !~ '^(enum label|the catalog row|the pg_class row) ' END) changed (fact)))
 $$;
 
 -- A commit becomes visible before it invalidates the plans and catalog caches of other sessions, and
--- releases its locks afterwards. In between, those locks belong to the local transaction number 0.
+-- releases its locks afterwards. In between, those locks belong to the local transaction number 0, or
+-- to a prepared transaction that is no longer listed.
 CREATE OR REPLACE FUNCTION fencecache.await_catalog_invalidations() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   FOR attempt IN 1 .. 1000 LOOP
-    IF NOT EXISTS (SELECT FROM pg_locks
-                    WHERE virtualtransaction LIKE '%/0' AND pid IS NOT NULL
-                      AND locktype IN ('relation', 'object')
-                      AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock')) THEN
+    IF NOT EXISTS (WITH held AS MATERIALIZED (TABLE pg_locks)
+                   SELECT FROM held
+                    WHERE locktype IN ('relation', 'object')
+                      AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock')
+                      AND CASE WHEN pid IS NOT NULL THEN virtualtransaction LIKE '%/0'
+                               ELSE virtualtransaction NOT IN (
+                                 SELECT virtualtransaction FROM held JOIN pg_prepared_xacts ON transaction = transactionid
+                                  WHERE pid IS NULL) END) THEN
       RETURN;
     END IF;
     PERFORM pg_sleep(0.001);
@@ -270,16 +301,28 @@ BEGIN
   RAISE lock_not_available USING MESSAGE = 'a migration has not finished its commit within timeout=1s';
 END $$;
 
+-- A direct update of a catalog, or a replaced function, does not wait for the writers that have skipped
+-- the trigger. This notes the open writers of the tables that facts concern, so that the end of each
+-- counts as a further change.
+CREATE OR REPLACE FUNCTION fencecache.track_open_writers(prefix text, facts text[], is_prepared_only boolean = false)
+RETURNS void LANGUAGE sql AS $$
+  UPDATE fencecache.cached_table SET unrecorded_writers = unrecorded_writers || writer_ids
+    FROM (SELECT array_agg(DISTINCT virtualtransaction) FROM pg_locks
+           WHERE relation IN (SELECT fencecache.parse_table_id(unnest(facts))) AND mode = 'RowExclusiveLock' AND granted
+             AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+             AND (pid IS NULL OR (pid <> pg_backend_pid() AND NOT is_prepared_only))) writers (writer_ids)
+   WHERE key_prefix = prefix AND writer_ids IS NOT NULL
+$$;
+
 -- Stores the new fingerprints, and raises the versions of the key prefixes whose values may have
 -- changed without outbox rows. The caller holds the log's lock, and takes its snapshot afterwards.
--- A direct update of pg_class does not wait for the table's writers, so the end of each of those
--- counts as a further change.
 CREATE OR REPLACE FUNCTION fencecache.record_changes() RETURNS TABLE (prefix text, cause text)
 LANGUAGE plpgsql AS $$
 DECLARE
   old_facts text[];
   new_facts text[];
   has_renumbered_write boolean;
+  writer_ids text[];
   open_ids text[];
 BEGIN
   FOR prefix IN SELECT key_prefix FROM fencecache.cached_table
@@ -289,29 +332,27 @@ BEGIN
   LOOP
     -- One snapshot shows both the facts and the writes that preceded them.
     WITH deleted AS (DELETE FROM fencecache.renumbered_write WHERE key_prefix = prefix RETURNING true)
-    SELECT fingerprint, fencecache.list_facts(prefix), EXISTS (TABLE deleted)
-      INTO old_facts, new_facts, has_renumbered_write
+    SELECT fingerprint, fencecache.list_facts(prefix), EXISTS (TABLE deleted), unrecorded_writers
+      INTO old_facts, new_facts, has_renumbered_write, writer_ids
       FROM fencecache.cached_table WHERE key_prefix = prefix;
     cause := CASE WHEN NOT FOUND THEN 'uninstall' END;
+    IF writer_ids <> '{}' THEN
+      open_ids := fencecache.list_open_writers(writer_ids);
+      IF open_ids <> writer_ids THEN
+        cause := 'the end of a transaction that can have skipped the trigger';
+        UPDATE fencecache.cached_table SET unrecorded_writers = open_ids WHERE key_prefix = prefix;
+        -- Those that were prepared have other ids now.
+        PERFORM fencecache.track_open_writers(prefix, new_facts, true) WHERE NOT fencecache.has_current_history();
+      END IF;
+    END IF;
     IF old_facts <> new_facts THEN
-      cause := fencecache.describe_change(old_facts, new_facts, has_renumbered_write);
+      cause := coalesce(fencecache.describe_change(old_facts, new_facts, has_renumbered_write), cause);
       -- A statement that is planned for the new fingerprint_id must not see an older catalog.
       PERFORM fencecache.await_catalog_invalidations();
-      UPDATE fencecache.cached_table SET unrecorded_writers = unrecorded_writers || writer_ids
-        FROM (SELECT array_agg(virtualtransaction)
-                FROM fencecache.list_rewritten_classes(old_facts, new_facts) fact
-                JOIN pg_locks ON relation = substring(fact FROM '^.*#([0-9]+)')::oid
-               WHERE mode = 'RowExclusiveLock' AND granted
-                 AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-             ) writers (writer_ids)
-       WHERE key_prefix = prefix AND writer_ids IS NOT NULL;
+      PERFORM fencecache.track_open_writers(prefix,
+        CASE WHEN fencecache.find_problem(old_facts) IS NOT NULL THEN new_facts
+             ELSE ARRAY(SELECT fencecache.list_rewritten_facts(old_facts, new_facts)) END);
     END IF;
-    open_ids := ARRAY(SELECT virtualtransaction FROM pg_locks WHERE EXISTS (
-      SELECT FROM fencecache.cached_table WHERE key_prefix = prefix AND unrecorded_writers <> '{}'));
-    UPDATE fencecache.cached_table
-       SET unrecorded_writers = ARRAY(SELECT unnest(unrecorded_writers) INTERSECT SELECT unnest(open_ids))
-     WHERE key_prefix = prefix AND NOT unrecorded_writers <@ open_ids;
-    cause := coalesce(cause, CASE WHEN FOUND THEN 'a transaction that was open while pg_class was updated' END);
     DELETE FROM fencecache.bulk_write WHERE key_prefix = prefix;
     cause := coalesce(cause, CASE WHEN FOUND THEN 'a transaction whose rows were not all recorded' END);
     -- Nothing has been served since an earlier problem was recorded.

@@ -20,18 +20,51 @@ BEGIN
   RETURN NULL;
 END $$;
 
+CREATE OR REPLACE FUNCTION fencecache.list_guarded_tables() RETURNS oid[] LANGUAGE sql STABLE AS $$
+  SELECT ARRAY(SELECT DISTINCT (SELECT tgrelid FROM pg_trigger WHERE oid = objid) FROM pg_depend
+                WHERE refclassid = 'pg_proc'::regclass AND refobjid = to_regproc('fencecache.guard_table'))
+$$;
+
+-- Returns other programs' objects that can discard, change or hide the rows of our tables.
+CREATE OR REPLACE FUNCTION fencecache.list_foreign_objects(table_ids oid[]) RETURNS SETOF text
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT format('rule %I on %s', rulename, ev_class::regclass) FROM pg_rewrite WHERE ev_class = ANY (table_ids)
+  UNION ALL
+  -- BEFORE and FOR EACH ROW.
+  SELECT format('trigger %I on %s', tgname, tgrelid::regclass) FROM pg_trigger
+   WHERE tgrelid = ANY (table_ids) AND tgtype::integer & 3 = 3
+  UNION ALL
+  SELECT format('the inheritance of %s from %s', inhrelid::regclass, inhparent::regclass)
+    FROM (SELECT * FROM pg_inherits WHERE inhparent = ANY (table_ids)
+          UNION SELECT * FROM pg_inherits WHERE inhrelid = ANY (table_ids)) links
+  UNION ALL
+  -- Writers insert into these with ON CONFLICT DO NOTHING. REINDEX CONCURRENTLY appends to a name.
+  SELECT format('index %s', indexrelid::regclass) FROM pg_index
+   WHERE indrelid = ANY ('{fencecache.outbox,fencecache.bulk_write,fencecache.renumbered_write}'::regclass[]::oid[])
+     AND (indisunique OR indisexclusion)
+     AND indexrelid::regclass::text !~ '^fencecache[.](outbox_view_keys|(bulk|renumbered)_write_pkey)'
+$$;
+
 -- Returns what recording depends on. A definition survives a dump; row_version also shows a change
--- that was undone.
+-- that was undone. relhasrules stays set after a rule is dropped.
 CREATE OR REPLACE FUNCTION fencecache.list_schema_objects(function_names name[])
 RETURNS TABLE (row_version text, definition text) LANGUAGE sql STABLE AS $$
+  WITH guarded (ids) AS MATERIALIZED (SELECT fencecache.list_guarded_tables())
   SELECT xmin::text, ROW(proname, prosrc, prosecdef, proconfig, provolatile, proisstrict)::text
     FROM pg_proc WHERE proname = ANY (function_names) AND pronamespace = 'fencecache'::regnamespace
   UNION ALL
-  SELECT t.xmin::text || c.relpersistence::text || c.relrowsecurity::text,
-         ROW(c.relname, c.relpersistence, c.relrowsecurity, t.tgname, t.tgtype, t.tgenabled)::text
-    FROM pg_depend d, LATERAL (SELECT xmin, * FROM pg_trigger WHERE oid = d.objid OFFSET 0) t,
-         LATERAL (SELECT * FROM pg_class WHERE oid = t.tgrelid OFFSET 0) c
-   WHERE d.refclassid = 'pg_proc'::regclass AND d.refobjid = to_regproc('fencecache.guard_table')
+  SELECT concat(relpersistence, relrowsecurity, relhastriggers, relhasrules, relhassubclass, relname),
+         ROW(relname, relpersistence, relrowsecurity, relhastriggers)::text
+    FROM pg_class WHERE oid = ANY ((TABLE guarded)::oid[])
+  UNION ALL
+  SELECT xmin::text, ROW(tgrelid::regclass, tgname, tgtype, tgenabled)::text
+    FROM pg_trigger WHERE tgrelid = ANY ((TABLE guarded)::oid[]) AND tgfoid = to_regproc('fencecache.guard_table')
+  UNION ALL
+  SELECT xmin::text,
+         ROW(attrelid::regclass, attname, atttypid::regtype, attcollation::regcollation, atthasdef, attgenerated)::text
+    FROM pg_attribute WHERE attrelid = ANY ((TABLE guarded)::oid[]) AND attnum > 0 AND NOT attisdropped
+  UNION ALL
+  SELECT description, description FROM guarded, fencecache.list_foreign_objects(ids) description
   UNION ALL
   SELECT xmin::text, ROW(seqincrement, seqcache, seqcycle)::text
     FROM pg_sequence WHERE seqrelid = 'fencecache.write_number'::regclass
@@ -44,7 +77,7 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION fencecache.hash_definitions(function_names name[]) RETURNS bytea
-LANGUAGE sql STABLE AS $$
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   SELECT sha256(convert_to(string_agg(definition, '' ORDER BY definition COLLATE "C"), 'UTF8'))
     FROM fencecache.list_schema_objects(function_names)
 $$;
@@ -69,6 +102,8 @@ BEGIN
   IF FOUND THEN
     UPDATE fencecache.source_table SET is_schema_altered = (SELECT fencecache.is_schema_altered()) WHERE true;
     PERFORM fencecache.record_bulk_write('{""}');
+    PERFORM fencecache.await_catalog_invalidations();
+    PERFORM fencecache.track_open_writers(key_prefix, fingerprint) FROM fencecache.cached_table;
   END IF;
 END $$;
 

@@ -129,8 +129,14 @@ CREATE OR REPLACE FUNCTION fencecache.register_objects() RETURNS void LANGUAGE p
 DECLARE
   own_pattern CONSTANT text := 'OWN_IDENTITY_PATTERN';
   owner_name CONSTANT name := (SELECT pg_get_userbyid(nspowner) FROM pg_namespace WHERE nspname = 'fencecache');
+  foreign_objects CONSTANT text := (
+    SELECT string_agg(description, ', ') FROM fencecache.list_foreign_objects(fencecache.list_guarded_tables()) description);
   statement text;
 BEGIN
+  IF foreign_objects IS NOT NULL THEN
+    RAISE 'objects=[%] can discard or change the rows of fencecache''s tables; remove them, and run the command again',
+          foreign_objects;
+  END IF;
   FOR statement IN
     SELECT format('ALTER %s %s OWNER TO %I', o.type, o.identity, owner_name)
       FROM (SELECT tableoid, oid, relnamespace, relowner FROM pg_class WHERE relkind IN ('r', 'S', 'v')
