@@ -10,6 +10,7 @@ import dev.fencecache.client.exception.InvalidTokenException;
 import dev.fencecache.client.exception.RequestRejectedException;
 import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.client.internal.ClientInternals;
+import dev.fencecache.core.cluster.Location;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
@@ -193,6 +194,8 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
 
   /** Configures a client. An invalid argument causes an {@link IllegalArgumentException}. */
   public static final class Builder {
+    private static final String ZONE_VARIABLE = "FENCECACHE_ZONE";
+
     private static final Pattern ADDRESS =
         Pattern.compile("(?:\\[(?<ipv6>[^]]+)]|(?<host>[^:\\s/]+)):(?<port>\\d{1,5})");
 
@@ -203,6 +206,7 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
     private ClientSettings settings = ClientSettings.DEFAULTS;
     private TransportSettings transport = TransportSettings.createDefault();
     private boolean transportSet;
+    private boolean zoneSet;
     private Duration connectTimeout = Duration.ofSeconds(10);
     private @Nullable Duration warmUpTimeout;
     private @Nullable String clientId;
@@ -283,6 +287,21 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
       return this;
     }
 
+    /**
+     * Sets this process's zone, as the cluster's configuration spells it. The client then reads
+     * from that zone's nodes while they are healthy. The default is the environment variable {@code
+     * FENCECACHE_ZONE}.
+     *
+     * @param zone null or empty for none
+     */
+    public Builder zone(@Nullable String zone) {
+      settings =
+          settings.withLocation(
+              zone == null || zone.isEmpty() ? Location.UNKNOWN : Location.ofZone(zone));
+      zoneSet = true;
+      return this;
+    }
+
     /** Sets the name by which nodes know this client. The default is a random one. */
     public Builder clientId(String clientId) {
       this.clientId = clientId;
@@ -330,6 +349,9 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
     public FenceCacheClient build() {
       if (seeds.isEmpty()) {
         throw new IllegalArgumentException("seeds must have at least one host:port address");
+      }
+      if (!zoneSet) {
+        zone(System.getenv(ZONE_VARIABLE));
       }
       // Both the runtime and the engine initialize Netty's classes.
       FenceCacheClient client =

@@ -25,6 +25,7 @@ import org.springframework.util.unit.DataSize;
  * @param connectTimeout How long start-up waits for the cluster. With 0 it does not wait.
  * @param warmUpTimeout How long start-up may prepare the client for full traffic. 0 skips that.
  * @param nearCacheSize Heap for answers kept in this process. 0 turns the near cache off.
+ * @param zone This process's zone, as the cluster spells it. By default, FENCECACHE_ZONE.
  * @param cookie The cookies that carry each user's session.
  */
 @ConfigurationProperties("fencecache")
@@ -38,6 +39,7 @@ public record FenceCacheProperties(
     @Nullable Duration connectTimeout,
     @Nullable Duration warmUpTimeout,
     @Nullable DataSize nearCacheSize,
+    @Nullable String zone,
     @DefaultValue Cookie cookie) {
 
   /**
@@ -98,6 +100,9 @@ public record FenceCacheProperties(
     }
     if (nearCacheSize != null) {
       builder.nearCacheBytes(nearCacheSize.toBytes());
+    }
+    if (zone != null) {
+      builder.zone(zone);
     }
     return builder;
   }

@@ -12,7 +12,8 @@ import picocli.CommandLine.Option;
 
 /** A mixin with the node counts and settings of a new cluster, for {@code up} and {@code init}. */
 final class ClusterOptions {
-  static final Topology DEFAULT_TOPOLOGY = new Topology(Topology.PRIMARY_GROUP_SIZE, 2, 3, 3, 0);
+  private static final Topology DEFAULT_TOPOLOGY =
+      new Topology(Topology.PRIMARY_GROUP_SIZE, 2, 3, 3, 0);
 
   @Option(
       names = "--caches",
@@ -57,6 +58,19 @@ final class ClusterOptions {
 
   @Mixin private final PostgresOptions postgres = new PostgresOptions();
 
+  /**
+   * Returns the default counts, raised so that each zone has a replica, a relay and a cache node.
+   */
+  static Topology createDefaultTopology(int zoneCount) {
+    return new Topology(
+        DEFAULT_TOPOLOGY.primaryCount(),
+        Math.max(DEFAULT_TOPOLOGY.replicaCount(), zoneCount),
+        Math.max(DEFAULT_TOPOLOGY.relayCount(), zoneCount),
+        Math.max(DEFAULT_TOPOLOGY.cacheCount(), zoneCount),
+        DEFAULT_TOPOLOGY.gatewayCount(),
+        zoneCount);
+  }
+
   PostgresOptions getPostgresOptions() {
     return postgres;
   }
@@ -69,7 +83,8 @@ final class ClusterOptions {
             Objects.requireNonNullElse(replicaCount, defaults.replicaCount()),
             Objects.requireNonNullElse(relayCount, defaults.relayCount()),
             Objects.requireNonNullElse(cacheCount, defaults.cacheCount()),
-            Objects.requireNonNullElse(gatewayCount, defaults.gatewayCount()));
+            Objects.requireNonNullElse(gatewayCount, defaults.gatewayCount()),
+            defaults.zoneCount());
     return postgres.overrideTopology(topology, replicaCount != null);
   }
 

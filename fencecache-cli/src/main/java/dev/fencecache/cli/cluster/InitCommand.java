@@ -1,6 +1,7 @@
 package dev.fencecache.cli.cluster;
 
 import dev.fencecache.cli.common.Console;
+import dev.fencecache.core.cluster.Location;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.ClusterDirectory;
 import dev.fencecache.launcher.LocalCluster;
@@ -11,6 +12,7 @@ import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.HostBundle;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.Topology;
+import dev.fencecache.launcher.status.ZoneCheck;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,7 +23,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -51,6 +55,14 @@ public final class InitCommand implements Runnable {
       defaultValue = MemberConfig.LOOPBACK_HOST,
       description = "The hosts of the roles that have no list of their own.")
   private List<String> sharedHosts = new ArrayList<>();
+
+  @Option(
+      names = "--zones",
+      paramLabel = "ZONE",
+      split = ",",
+      description =
+          "The availability zones. The hosts of --hosts are in these zones in turn, and so are the further hosts of each role's list.")
+  private List<String> zones = new ArrayList<>();
 
   @Option(
       names = "--first-port",
@@ -112,11 +124,12 @@ public final class InitCommand implements Runnable {
     Topology topology = clusterOptions.overrideTopology(Topology.fromCounts(this::countNodes));
     var portsByHost = new HashMap<String, Iterator<Integer>>();
     List<MemberConfig> members =
-        topology.createMembers(
-            role -> hostsByRole.getOrDefault(role, sharedHosts),
-            host ->
-                portsByHost.computeIfAbsent(
-                    host, _ -> IntStream.iterate(firstPort, port -> port + 1).iterator()));
+        assignZones(
+            topology.createMembers(
+                role -> hostsByRole.getOrDefault(role, sharedHosts),
+                host ->
+                    portsByHost.computeIfAbsent(
+                        host, _ -> IntStream.iterate(firstPort, port -> port + 1).iterator())));
     ClusterConfig config =
         clusterOptions
             .overrideSettings(ClusterConfig.builder())
@@ -129,6 +142,49 @@ public final class InitCommand implements Runnable {
       checkDiskSeparation(config.getMembers(Role.PRIMARY_GROUP));
     }
     ConfigLock.runExclusively(configFile, () -> writeFiles(configFile, config));
+    for (String zone : config.listZones()) {
+      console.printLine(
+          "%s: %s",
+          zone,
+          members.stream()
+              .filter(member -> zone.equals(member.zone()))
+              .map(member -> member.id() + " on " + member.host())
+              .collect(Collectors.joining(", ")));
+    }
+    ZoneCheck.listWarnings(config)
+        .forEach(warning -> console.getErr().println("warning: " + warning));
+  }
+
+  /** Gives each member its host's zone. On loopback, each role's nodes take the zones in turn. */
+  private List<MemberConfig> assignZones(List<MemberConfig> members) {
+    if (zones.isEmpty()) {
+      return members;
+    }
+    zones.forEach(Location::ofZone);
+    if (Set.copyOf(zones).size() < zones.size()) {
+      throw new IllegalArgumentException(
+          "--zones="
+              + String.join(",", zones)
+              + " names a zone twice; list each once, and order the hosts so that they take the zones in turn");
+    }
+    var zonesByHost = new HashMap<String, String>();
+    for (List<String> hosts :
+        Stream.concat(Stream.of(sharedHosts), hostsByRole.values().stream()).toList()) {
+      for (int index = 0; index < hosts.size(); index++) {
+        zonesByHost.putIfAbsent(hosts.get(index), zones.get(index % zones.size()));
+      }
+    }
+    var counts = new EnumMap<Role, Integer>(Role.class);
+    var result = new ArrayList<MemberConfig>();
+    for (MemberConfig member : members) {
+      int index = counts.merge(member.role(), 1, Integer::sum) - 1;
+      result.add(
+          member.withZone(
+              member.isLoopbackOnly()
+                  ? zones.get(index % zones.size())
+                  : zonesByHost.get(member.host())));
+    }
+    return result;
   }
 
   private void writeFiles(Path configFile, ClusterConfig config) {
@@ -178,6 +234,8 @@ public final class InitCommand implements Runnable {
 
   private int countNodes(Role role) {
     List<String> hosts = hostsByRole.get(role);
-    return hosts == null ? ClusterOptions.DEFAULT_TOPOLOGY.getCount(role) : hosts.size();
+    return hosts == null
+        ? ClusterOptions.createDefaultTopology(zones.size()).getCount(role)
+        : hosts.size();
   }
 }

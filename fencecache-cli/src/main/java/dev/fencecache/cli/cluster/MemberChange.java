@@ -52,7 +52,7 @@ final class MemberChange {
         restartOrigins(oldConfig, timeout);
       }
       if (isLocal()) {
-        enableMember(nodeId, timeout);
+        enableMembers(List.of(nodeId), timeout);
         return;
       }
       if (postgresUrl != null) {
@@ -70,19 +70,39 @@ final class MemberChange {
         nodeId, describeManualStart(member), nodeId);
   }
 
-  void enableMember(String nodeId, Duration timeout) {
-    MemberConfig member = deployment.config().getMember(nodeId);
-    runIfLocal(cluster -> startNode(cluster, nodeId, timeout));
-    MembershipAdmin.checkServing(deployment, List.of(member), "it cannot be enabled");
-    publishConfig(deployment.config().withMember(member.withDrained(false)));
-    console.printLine("%s is serving at %s", nodeId, member.formatAddress(member.port()));
+  void enableMembers(List<String> nodeIds, Duration timeout) {
+    List<MemberConfig> members = nodeIds.stream().map(deployment.config()::getMember).toList();
+    runIfLocal(
+        cluster -> {
+          cluster.startNodes(nodeIds);
+          cluster.waitUntilServing(nodeIds, timeout);
+        });
+    MembershipAdmin.checkServing(deployment, members, "it cannot be enabled");
+    publishDrained(nodeIds, false);
+    members.forEach(
+        member ->
+            console.printLine(
+                "%s is serving at %s", member.id(), member.formatAddress(member.port())));
   }
 
-  void drainMember(String nodeId) {
-    ClusterConfig config = deployment.config();
-    publishConfig(config.withMember(config.getMember(nodeId).withDrained(true)));
+  void drainMembers(List<String> nodeIds) {
+    publishDrained(nodeIds, true);
     Polling.sleep(DRAIN_PERIOD);
-    console.printLine("%s is drained", nodeId);
+    nodeIds.forEach(nodeId -> console.printLine("%s is drained", nodeId));
+  }
+
+  private void publishDrained(List<String> nodeIds, boolean drained) {
+    ClusterConfig config = deployment.config();
+    nodeIds.forEach(config::getMember);
+    publishConfig(
+        config.toBuilder()
+            .members(
+                config.members().stream()
+                    .map(
+                        member ->
+                            nodeIds.contains(member.id()) ? member.withDrained(drained) : member)
+                    .toList())
+            .build());
   }
 
   void removeMember(String nodeId, Duration timeout) {
@@ -92,7 +112,7 @@ final class MemberChange {
     if (isStandby) {
       checkNotPromoted(nodeId);
     }
-    drainMember(nodeId);
+    drainMembers(List.of(nodeId));
     // A standby's origin can hold the evidence that this commit needs, so the node stops after it.
     try (LocalCluster cluster = isLocal() ? openCluster() : null) {
       publishConfig(deployment.config().withoutMember(nodeId));

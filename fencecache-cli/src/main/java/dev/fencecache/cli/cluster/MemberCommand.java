@@ -40,6 +40,36 @@ public final class MemberCommand {
         description = "The first of the node's ports. By default, unused ports are chosen.")
     private @Nullable Integer firstPort;
 
+    @Option(
+        names = "--zone",
+        paramLabel = "ZONE",
+        description =
+            "The node's zone, in a cluster with zones. By default, that of its host's other nodes.")
+    private @Nullable String zone;
+
+    private @Nullable String findZone(ClusterConfig config, MemberConfig member) {
+      if (config.listZones().isEmpty()) {
+        if (zone != null) {
+          throw new IllegalArgumentException(
+              "--zone="
+                  + zone
+                  + " needs a cluster with zones; give every member a zone in the file, and run `config publish`");
+        }
+        return null;
+      }
+      List<String> hostZones =
+          config.members().stream()
+              .filter(other -> other.host().equals(member.host()))
+              .map(MemberConfig::zone)
+              .distinct()
+              .toList();
+      if (zone == null && hostZones.size() != 1) {
+        throw new IllegalArgumentException(
+            "--zone is required, because the cluster has zones=" + config.listZones());
+      }
+      return zone == null ? hostZones.getFirst() : zone;
+    }
+
     MemberConfig createMember(ClusterConfig config, String nodeId, Role role) {
       if (host == null && !config.isLoopbackOnly()) {
         throw new IllegalArgumentException(
@@ -71,7 +101,41 @@ public final class MemberCommand {
                 + host
                 + " would send the credentials of a loopback cluster over the network unencrypted; set tls=true first");
       }
-      return member;
+      return member.withZone(findZone(config, member));
+    }
+  }
+
+  /** A mixin that selects one node, or the nodes of a zone. */
+  static final class Selection {
+    @Parameters(paramLabel = "NODE_ID", arity = "0..1")
+    private @Nullable String nodeId;
+
+    @Option(
+        names = "--zone",
+        paramLabel = "ZONE",
+        description = "All nodes of this zone at once, except members of the primary group.")
+    private @Nullable String zone;
+
+    List<String> listNodeIds(ClusterConfig config) {
+      if ((nodeId == null) == (zone == null)) {
+        throw new IllegalArgumentException("give either NODE_ID or --zone");
+      }
+      if (nodeId != null) {
+        return List.of(nodeId);
+      }
+      List<String> ids =
+          config.members().stream()
+              .filter(
+                  member ->
+                      Objects.equals(member.zone(), zone) && member.role() != Role.PRIMARY_GROUP)
+              .map(MemberConfig::id)
+              .toList();
+      if (ids.isEmpty()) {
+        throw new IllegalArgumentException(
+            "--zone=%s has no node outside the primary group; the cluster has zones=%s"
+                .formatted(zone, config.listZones()));
+      }
+      return ids;
     }
   }
 
@@ -131,19 +195,22 @@ public final class MemberCommand {
   void enableMember(
       @Mixin ConfigOptions options,
       @Mixin StartTimeoutOption timeoutOption,
-      @Parameters(paramLabel = "NODE_ID") String nodeId) {
+      @Mixin Selection selection) {
     Duration timeout = timeoutOption.getTimeout();
     options.changeDeployment(
-        deployment -> new MemberChange(deployment, console).enableMember(nodeId, timeout));
+        deployment ->
+            new MemberChange(deployment, console)
+                .enableMembers(selection.listNodeIds(deployment.config()), timeout));
   }
 
   @Command(
       name = "drain",
       description = "Move a node's traffic to the others. Its process keeps running.")
-  void drainMember(
-      @Mixin ConfigOptions options, @Parameters(paramLabel = "NODE_ID") String nodeId) {
+  void drainMember(@Mixin ConfigOptions options, @Mixin Selection selection) {
     options.changeDeployment(
-        deployment -> new MemberChange(deployment, console).drainMember(nodeId));
+        deployment ->
+            new MemberChange(deployment, console)
+                .drainMembers(selection.listNodeIds(deployment.config())));
   }
 
   @Command(
@@ -184,7 +251,9 @@ public final class MemberCommand {
           }
           MemberConfig replacement =
               address.host == null && address.firstPort == null
-                  ? member
+                  ? (address.zone == null
+                      ? member
+                      : member.withZone(address.findZone(config, member)))
                   : address.createMember(config, nodeId, member.role()).inheritBindHost(member);
           if (!config.isLoopbackOnly()
               && !replacement.host().equalsIgnoreCase(member.host())

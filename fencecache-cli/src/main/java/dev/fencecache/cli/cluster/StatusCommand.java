@@ -91,7 +91,7 @@ public final class StatusCommand implements Callable<Integer> {
     return List.of(
         node.id(),
         node.state() + (node.primary() ? " (primary)" : ""),
-        node.address(),
+        node.address() + (node.zone() == null ? "" : " (" + node.zone() + ")"),
         formatNumber(node.freshnessAgeS(), 0.001, " ms"),
         formatNumber(node.positionLag(), 1, ""),
         formatNumber(node.readsPerS(), 1, ""),

@@ -3,6 +3,8 @@ package dev.fencecache.cli.cluster;
 import dev.fencecache.cli.common.Console;
 import dev.fencecache.cli.common.DataDirectoryOption;
 import dev.fencecache.cli.postgres.PostgresOptions;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.Limits;
 import dev.fencecache.launcher.ClusterDirectory;
 import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;
@@ -22,7 +24,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,6 +37,8 @@ import picocli.CommandLine.Option;
     name = "up",
     description = "Start a local cluster, creating it if necessary, and return when it serves.")
 public final class UpCommand implements Runnable {
+  private static final int MAX_ZONE_COUNT = 64;
+
   @Mixin private final DataDirectoryOption dataDirectory = new DataDirectoryOption();
   @Mixin private final ClusterOptions clusterOptions = new ClusterOptions();
   @Mixin private final StartTimeoutOption timeoutOption = new StartTimeoutOption();
@@ -52,8 +58,17 @@ public final class UpCommand implements Runnable {
       description = "Start only these nodes, for a cluster that spans several hosts.")
   private @Nullable List<String> nodeIds;
 
+  @Option(
+      names = "--zone-count",
+      paramLabel = "N",
+      description = "Assign each role's nodes to zone-1 ... zone-N in turn (default: no zones).")
+  private @Nullable Integer zoneCount;
+
   @Override
   public void run() {
+    if (zoneCount != null) {
+      Limits.checkRange("--zone-count", zoneCount, 0, MAX_ZONE_COUNT);
+    }
     Duration timeout = timeoutOption.getTimeout();
     ClusterDirectory directory = dataDirectory.getDirectory();
     if (nodeIds == null) {
@@ -124,13 +139,18 @@ public final class UpCommand implements Runnable {
             configFile == null ? ClusterConfig.builder() : ConfigFile.readBuilder(configFile));
     PostgresOptions postgres = clusterOptions.getPostgresOptions();
     if (configFile == null || !settings.hasMembers()) {
+      Topology topology =
+          clusterOptions.overrideTopology(
+              ClusterOptions.createDefaultTopology(Objects.requireNonNullElse(zoneCount, 0)));
+      if (zoneCount != null
+          && Arrays.stream(Role.values()).allMatch(role -> topology.getCount(role) < zoneCount)) {
+        throw new IllegalArgumentException(
+            "--zone-count=" + zoneCount + " exceeds the node count of every role");
+      }
       LocalCluster.checkUnused(directory);
       postgres.saveUrls(directory.getConfigFile(), console);
       return LocalCluster.create(
-          directory.root(),
-          clusterOptions.overrideTopology(ClusterOptions.DEFAULT_TOPOLOGY),
-          settings.generateClusterId(),
-          Lifetime.DETACHED);
+          directory.root(), topology, settings.generateClusterId(), Lifetime.DETACHED);
     }
     ClusterConfig config = ConfigFile.buildConfig(configFile, settings);
     config.checkPrimaryGroup();
@@ -189,7 +209,8 @@ public final class UpCommand implements Runnable {
 
   private boolean matchesNodeCounts(ClusterConfig config) {
     Topology topology = Topology.of(config);
-    return clusterOptions.overrideTopology(topology).equals(topology);
+    return clusterOptions.overrideTopology(topology).equals(topology)
+        && (zoneCount == null || zoneCount == topology.zoneCount());
   }
 
   private static void startAll(LocalCluster cluster, Duration timeout) {

@@ -50,7 +50,8 @@ public final class PostgresOptions {
         urls.size() - 1,
         topology.relayCount(),
         topology.cacheCount(),
-        topology.gatewayCount());
+        topology.gatewayCount(),
+        topology.zoneCount());
   }
 
   public void overrideSettings(ClusterConfig.Builder builder) {

@@ -79,7 +79,7 @@ public final class ClientEngine {
     deadlines = new DeadlineQueue(context);
     prober = new Prober(context, settings.probeInterval());
     rule = new FreshnessRule(clock, prober);
-    router = new Router(context, deadlines, settings.minHedgeDelay());
+    router = new Router(context, deadlines, settings.minHedgeDelay(), settings.location());
     cacheUpdater = new CacheUpdater(clock, router);
     membershipWatcher = new MembershipWatcher(context, seeds, this::updateMembership);
     nearCache =

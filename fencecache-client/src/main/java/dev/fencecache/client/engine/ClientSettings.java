@@ -2,6 +2,7 @@ package dev.fencecache.client.engine;
 
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.near.NearCacheSettings;
+import dev.fencecache.core.cluster.Location;
 import dev.fencecache.core.data.Limits;
 import java.time.Duration;
 
@@ -15,6 +16,7 @@ import java.time.Duration;
  * @param maxPendingCommitBytes commits in progress beyond this size are refused
  * @param maxSessionKeyCount a session with more key floors folds the lower half into its {@code
  *     baseFloor}
+ * @param location where the client runs, unless it is a member with a location
  */
 public record ClientSettings(
     Duration timeout,
@@ -23,7 +25,8 @@ public record ClientSettings(
     int maxPendingReadCount,
     int maxPendingCommitBytes,
     int maxSessionKeyCount,
-    NearCacheSettings nearCache) {
+    NearCacheSettings nearCache,
+    Location location) {
 
   public static final ClientSettings DEFAULTS =
       new ClientSettings(
@@ -33,7 +36,8 @@ public record ClientSettings(
           65_536,
           64 << 20,
           262_144,
-          NearCacheSettings.DEFAULTS);
+          NearCacheSettings.DEFAULTS,
+          Location.UNKNOWN);
 
   public ClientSettings {
     checkTimeout(timeout);
@@ -63,7 +67,8 @@ public record ClientSettings(
         maxPendingReadCount,
         maxPendingCommitBytes,
         maxSessionKeyCount,
-        nearCache);
+        nearCache,
+        location);
   }
 
   public ClientSettings withProbeInterval(Duration probeInterval) {
@@ -74,7 +79,8 @@ public record ClientSettings(
         maxPendingReadCount,
         maxPendingCommitBytes,
         maxSessionKeyCount,
-        nearCache);
+        nearCache,
+        location);
   }
 
   public ClientSettings withMinHedgeDelay(Duration minHedgeDelay) {
@@ -85,7 +91,8 @@ public record ClientSettings(
         maxPendingReadCount,
         maxPendingCommitBytes,
         maxSessionKeyCount,
-        nearCache);
+        nearCache,
+        location);
   }
 
   public ClientSettings withNearCache(NearCacheSettings nearCache) {
@@ -96,7 +103,20 @@ public record ClientSettings(
         maxPendingReadCount,
         maxPendingCommitBytes,
         maxSessionKeyCount,
-        nearCache);
+        nearCache,
+        location);
+  }
+
+  public ClientSettings withLocation(Location location) {
+    return new ClientSettings(
+        timeout,
+        probeInterval,
+        minHedgeDelay,
+        maxPendingReadCount,
+        maxPendingCommitBytes,
+        maxSessionKeyCount,
+        nearCache,
+        location);
   }
 
   public ClientSettings withLimits(
@@ -108,6 +128,7 @@ public record ClientSettings(
         maxPendingReadCount,
         maxPendingCommitBytes,
         maxSessionKeyCount,
-        nearCache);
+        nearCache,
+        location);
   }
 }

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's stable id, its role, the address at which it speaks the cluster protocol, and its
- * location.
+ * location. Equality ignores the location, so that a change of zones closes no connection.
  */
 public record Member(String id, Role role, String host, int port, Location location) {
   public Member(String id, Role role, String host, int port) {
@@ -18,8 +18,7 @@ public record Member(String id, Role role, String host, int port, Location locat
         && id.equals(other.id)
         && role == other.role
         && host.equals(other.host)
-        && port == other.port
-        && location.zone().equals(other.location.zone());
+        && port == other.port;
   }
 
   @Override

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * Which cache nodes hold each slot, as a function of the membership. A node's index in a slot's
  * preference list is its rank. Rank 0 owns the slot, the first {@link #getCopyCount} ranks keep its
  * values, and the first {@link #getTrackerCount} ranks apply its invalidations. Immutable.
+ *
+ * <p>If the cache nodes are in several zones, a slot has one copy in each zone. The loss of a zone
+ * therefore leaves it a tracker, and each zone's clients have a node in their own zone.
  */
 public final class Placement {
   public static final int MAX_PREFERENCE_COUNT = 8;
@@ -18,27 +21,43 @@ public final class Placement {
   /** The rank of a node that does not track the slot. */
   public static final int NO_RANK = -1;
 
+  /** With more zones, each slot has copies in only this many. */
+  private static final int MAX_ZONE_COPY_COUNT = 6;
+
+  private static final int MIN_ZONED_TRACKER_COUNT = 4;
+
   // Construction takes milliseconds, so memberships with the same cache nodes share an instance.
   private static final AtomicReference<@Nullable Placement> LATEST = new AtomicReference<>();
 
   private final List<Member> cacheNodes;
   private final int copyCount;
+  private final boolean zoned;
   private final int[][] preferenceLists;
 
-  private Placement(List<Member> cacheNodes, int copyCount) {
+  private Placement(List<Member> cacheNodes, int copyCount, boolean zoned) {
     this.cacheNodes = cacheNodes;
     this.copyCount = copyCount;
-    preferenceLists = SlotAssignment.computePreferenceLists(cacheNodes, copyCount);
+    this.zoned = zoned;
+    preferenceLists = SlotAssignment.computePreferenceLists(cacheNodes, copyCount, zoned);
   }
 
   public static Placement of(Membership membership) {
     List<Member> cacheNodes = membership.getMembers(Role.CACHE);
-    int copyCount = Math.min(membership.copyCount(), cacheNodes.size());
+    List<Location> locations = Membership.listLocations(cacheNodes);
+    int zoneCount = (int) locations.stream().distinct().count();
+    boolean zoned = zoneCount > 1 && !locations.contains(Location.UNKNOWN);
+    int copyCount =
+        zoned
+            ? Math.min(zoneCount, MAX_ZONE_COPY_COUNT)
+            : Math.min(membership.copyCount(), cacheNodes.size());
     Placement latest = LATEST.get();
-    if (latest != null && latest.copyCount == copyCount && latest.cacheNodes.equals(cacheNodes)) {
+    if (latest != null
+        && latest.copyCount == copyCount
+        && latest.cacheNodes.equals(cacheNodes)
+        && Membership.listLocations(latest.cacheNodes).equals(locations)) {
       return latest;
     }
-    var placement = new Placement(cacheNodes, copyCount);
+    var placement = new Placement(cacheNodes, copyCount, zoned);
     if (!cacheNodes.isEmpty()) {
       LATEST.set(placement);
     }
@@ -47,6 +66,21 @@ public final class Placement {
 
   public List<Member> getCacheNodes() {
     return cacheNodes;
+  }
+
+  /** Returns whether the cache nodes are in several zones. */
+  public boolean isZoned() {
+    return zoned;
+  }
+
+  /** Returns the rank of the slot's copy in the zone of {@code reader}, or {@link #NO_RANK}. */
+  public int findLocalRank(int slot, Location reader) {
+    for (int rank = 0; zoned && rank < copyCount; rank++) {
+      if (reader.containsMember(getNode(slot, rank))) {
+        return rank;
+      }
+    }
+    return NO_RANK;
   }
 
   /** Returns how many ranks keep a slot's values. */
@@ -59,7 +93,8 @@ public final class Placement {
    * so that lagging replicas can fill them once they take over.
    */
   public int getTrackerCount() {
-    return Math.min(copyCount + 2, getRankCount());
+    return Math.min(
+        zoned ? Math.max(copyCount, MIN_ZONED_TRACKER_COUNT) : copyCount + 2, getRankCount());
   }
 
   /** Returns the length of every preference list. */
@@ -109,6 +144,14 @@ public final class Placement {
   /** Returns the slots whose values the node keeps. */
   public SlotSet findStoredSlots(String nodeId) {
     return findSlots(nodeId, copyCount);
+  }
+
+  /**
+   * Returns the slots whose entries a new node copies from its peers. A zone's other copies keep
+   * only what the zone reads.
+   */
+  public SlotSet findRefilledSlots(String nodeId) {
+    return zoned ? findOwnedSlots(nodeId) : findStoredSlots(nodeId);
   }
 
   /** Returns the slots whose invalidations the node applies. */

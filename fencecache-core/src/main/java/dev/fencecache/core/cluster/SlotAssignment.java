@@ -31,11 +31,12 @@ final class SlotAssignment {
   }
 
   /** Returns indexes into {@code cacheNodes} for each slot, most preferred first. */
-  static int[][] computePreferenceLists(List<Member> cacheNodes, int copyCount) {
+  static int[][] computePreferenceLists(List<Member> cacheNodes, int copyCount, boolean zoned) {
     var assignment = new SlotAssignment(cacheNodes, copyCount);
     if (!cacheNodes.isEmpty()) {
       var order = new RendezvousOrder(cacheNodes);
-      BitSet[] storedSlots = assignment.assignCopies(order);
+      BitSet[] storedSlots =
+          zoned ? assignZoneCopies(cacheNodes) : assignCopies(order, cacheNodes.size(), copyCount);
       for (int slot = 0; slot < Key.SLOT_COUNT; slot++) {
         assignment.fillPreferenceList(slot, order, storedSlots);
       }
@@ -44,13 +45,25 @@ final class SlotAssignment {
     return assignment.preferenceLists;
   }
 
+  /** Gives each slot to one node of each zone, whatever the other zones' nodes are. */
+  private static BitSet[] assignZoneCopies(List<Member> nodes) {
+    var storedSlots = new BitSet[nodes.size()];
+    for (Location zone : Membership.listLocations(nodes).stream().distinct().toList()) {
+      List<Member> zoneNodes = nodes.stream().filter(zone::containsMember).toList();
+      BitSet[] zoneSlots = assignCopies(new RendezvousOrder(zoneNodes), zoneNodes.size(), 1);
+      for (int index = 0; index < zoneSlots.length; index++) {
+        storedSlots[nodes.indexOf(zoneNodes.get(index))] = zoneSlots[index];
+      }
+    }
+    return storedSlots;
+  }
+
   /**
    * Returns each node's slots by deferred acceptance (Gale and Shapley): a slot asks the nodes in
    * order of score, and a full node rejects its slot with the lowest. The result does not depend on
    * the order of members or requests.
    */
-  private BitSet[] assignCopies(RendezvousOrder order) {
-    int nodeCount = cacheNodes.size();
+  private static BitSet[] assignCopies(RendezvousOrder order, int nodeCount, int copyCount) {
     int capacity = (int) Math.ceil(MAX_LOAD_RATIO * copyCount * Key.SLOT_COUNT / nodeCount);
     var copies = new ArrayList<PriorityQueue<Copy>>();
     var storedSlots = new BitSet[nodeCount];
@@ -86,10 +99,19 @@ final class SlotAssignment {
     }
     for (int rank = 0; length < nodes.length; rank++) {
       int node = order.findNode(slot, rank);
-      if (!storedSlots[node].get(slot)) {
+      if (!containsNode(nodes, length, node)) {
         nodes[length++] = node;
       }
     }
+  }
+
+  private static boolean containsNode(int[] nodes, int length, int node) {
+    for (int index = 0; index < length; index++) {
+      if (nodes[index] == node) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Swaps an owner that has too many slots with another copy, which moves no data. */

@@ -87,6 +87,7 @@ public record ClusterConfig(
     jvmOptions = Map.copyOf(jvmOptions);
     members = List.copyOf(members);
     checkMembers(members, authentication);
+    checkZones(members);
     if (postgres != null) {
       postgres.checkMembers(members);
     }
@@ -126,6 +127,11 @@ public record ClusterConfig(
 
   public List<MemberConfig> getMembers(Role role) {
     return members.stream().filter(member -> member.role() == role).toList();
+  }
+
+  /** Returns the members' distinct zones, in the order of the file. */
+  public List<String> listZones() {
+    return members.stream().map(MemberConfig::zone).filter(Objects::nonNull).distinct().toList();
   }
 
   /** Returns the rows per second that a database instance with {@code role} may read. */
@@ -182,7 +188,12 @@ public record ClusterConfig(
       } else if (postgres != null && member.role() == Role.REPLICA) {
         // A drained standby can be promoted. In this role it gets requests only as the primary.
         membershipMembers.add(
-            new Member(member.id(), Role.PRIMARY_GROUP, member.host(), member.port()));
+            new Member(
+                member.id(),
+                Role.PRIMARY_GROUP,
+                member.host(),
+                member.port(),
+                member.toLocation()));
       }
     }
     return new Membership(0, membershipMembers, copyCount);
@@ -190,6 +201,15 @@ public record ClusterConfig(
 
   public ReadPolicy toReadPolicy() {
     return new ReadPolicy(uncachedPrefixes);
+  }
+
+  private static void checkZones(List<MemberConfig> members) {
+    List<String> ids =
+        members.stream().filter(member -> member.zone() == null).map(MemberConfig::id).toList();
+    if (!ids.isEmpty() && ids.size() < members.size()) {
+      throw new IllegalArgumentException(
+          "node_ids=" + ids + " have no zone; give all members a zone, or none");
+    }
   }
 
   private static void checkMembers(List<MemberConfig> members, boolean authentication) {

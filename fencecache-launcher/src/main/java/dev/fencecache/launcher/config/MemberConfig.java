@@ -3,6 +3,7 @@ package dev.fencecache.launcher.config;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.fencecache.core.cluster.Location;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Limits;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param host the name or address at which other processes reach the node
  * @param bindHost the address to listen on, if it differs from {@code host}
+ * @param zone the name of the hosts that can fail together with this one, if the cluster has zones
  * @param drained whether the node is left out of the published member list
  * @param respPort the port of a gateway's RESP listener
  * @param httpPort the port of a gateway's HTTP listener
@@ -31,6 +33,7 @@ public record MemberConfig(
     @JsonSetter(nulls = Nulls.FAIL) Role role,
     @JsonSetter(nulls = Nulls.FAIL) String host,
     @Nullable String bindHost,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone,
     int port,
     int adminPort,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
@@ -50,6 +53,9 @@ public record MemberConfig(
     }
     checkHost("host", host);
     checkHost("bind_host", bindHost);
+    if (zone != null) {
+      Location.ofZone(zone);
+    }
     checkPort("port", port);
     checkPort("admin_port", adminPort);
 
@@ -75,6 +81,7 @@ public record MemberConfig(
         role,
         host,
         null,
+        null,
         ports.next(),
         ports.next(),
         false,
@@ -98,7 +105,13 @@ public record MemberConfig(
   }
 
   public MemberConfig withDrained(boolean value) {
-    return new MemberConfig(id, role, host, bindHost, port, adminPort, value, respPort, httpPort);
+    return new MemberConfig(
+        id, role, host, bindHost, zone, port, adminPort, value, respPort, httpPort);
+  }
+
+  public MemberConfig withZone(@Nullable String value) {
+    return new MemberConfig(
+        id, role, host, bindHost, value, port, adminPort, drained, respPort, httpPort);
   }
 
   /**
@@ -108,7 +121,7 @@ public record MemberConfig(
     boolean isWildcard = "0.0.0.0".equals(previous.bindHost) || "::".equals(previous.bindHost);
     return isWildcard || host.equals(previous.host)
         ? new MemberConfig(
-            id, role, host, previous.bindHost, port, adminPort, drained, respPort, httpPort)
+            id, role, host, previous.bindHost, zone, port, adminPort, drained, respPort, httpPort)
         : this;
   }
 
@@ -118,7 +131,11 @@ public record MemberConfig(
   }
 
   public Member toMember() {
-    return new Member(id, role, host, port);
+    return new Member(id, role, host, port, toLocation());
+  }
+
+  Location toLocation() {
+    return zone == null ? Location.UNKNOWN : new Location(zone);
   }
 
   public List<Integer> listPorts() {

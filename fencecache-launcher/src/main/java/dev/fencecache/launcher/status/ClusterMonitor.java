@@ -53,7 +53,8 @@ public final class ClusterMonitor implements AutoCloseable {
             .toList();
     lastResult =
         ClusterStatus.of(
-            members, lastStatuses, previous, adminClient.fetchKeyStatistics(cacheNodes));
+                members, lastStatuses, previous, adminClient.fetchKeyStatistics(cacheNodes))
+            .withWarnings(ZoneCheck.listWarnings(deployment.config()));
     return lastResult;
   }
 

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +92,14 @@ public record ClusterStatus(
         nodes,
         node -> node.state().equals(NodeSummary.SERVING) && disconnectedIds.contains(node.id()));
     return new ClusterStatus(primary == null ? null : primary.id(), warnings, nodes, keys);
+  }
+
+  ClusterStatus withWarnings(List<String> furtherWarnings) {
+    return new ClusterStatus(
+        primaryId,
+        Stream.concat(warnings.stream(), furtherWarnings.stream()).toList(),
+        nodes,
+        keys);
   }
 
   private static boolean hasProblem(@Nullable NodeStatus status, Problem problem) {

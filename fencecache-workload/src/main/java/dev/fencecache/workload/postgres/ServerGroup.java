@@ -123,7 +123,8 @@ public final class ServerGroup implements AutoCloseable {
                 servers.size() - 1,
                 topology.relayCount(),
                 topology.cacheCount(),
-                topology.gatewayCount()),
+                topology.gatewayCount(),
+                topology.zoneCount()),
             selectPostgres(settings),
             Lifetime.OWNED);
     PostgresConfig.writeUrls(

@@ -4,9 +4,12 @@ import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.Session;
 import dev.fencecache.client.internal.ClientInternals;
 import dev.fencecache.launcher.config.Topology;
+import dev.fencecache.workload.format.TargetRole;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.generator.SystemClient;
 import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** fencecache with its default settings, sized by the workload's topology. */
 public final class FenceCacheSystem implements SystemUnderTest {
@@ -17,9 +20,18 @@ public final class FenceCacheSystem implements SystemUnderTest {
   @Override
   public Topology createTopology(Workload workload) {
     int cacheCount = workload.topology().cacheCount();
-    int relayCount = Math.max(MIN_RELAY_COUNT, Math.ceilDiv(cacheCount, MAX_CACHE_NODES_PER_RELAY));
+    int zoneCount = workload.topology().zoneCount();
+    int relayCount =
+        Math.max(
+            Math.max(MIN_RELAY_COUNT, zoneCount),
+            Math.ceilDiv(cacheCount, MAX_CACHE_NODES_PER_RELAY));
     return new Topology(
-        Topology.PRIMARY_GROUP_SIZE, workload.topology().replicaCount(), relayCount, cacheCount, 0);
+        Topology.PRIMARY_GROUP_SIZE,
+        workload.topology().replicaCount(),
+        relayCount,
+        cacheCount,
+        0,
+        zoneCount > 1 ? zoneCount : 0);
   }
 
   @Override
@@ -34,6 +46,7 @@ public final class FenceCacheSystem implements SystemUnderTest {
         ClientInternals.setRuntime(
                 ClientInternals.createBuilder(environment.deployment().config().toMembership()),
                 environment.runtime())
+            .zone(findZone(environment))
             .nearCacheBytes(environment.memory().clientBytes())
             .timeout(workload.getTimeout())
             .connectTimeout(environment.restarted() ? Duration.ZERO : CONNECT_TIMEOUT)
@@ -41,5 +54,13 @@ public final class FenceCacheSystem implements SystemUnderTest {
             .warmUpTimeout(FenceCacheClient.DEFAULT_WARM_UP_TIMEOUT)
             .build();
     return new FenceCacheSystemClient(client, environment);
+  }
+
+  /** Returns the name that the cluster has for the client's zone, or null if it has none. */
+  private static @Nullable String findZone(ClientEnvironment environment) {
+    int index =
+        environment.workload().topology().findZone(TargetRole.CLIENT, environment.clientIndex());
+    List<String> zones = environment.deployment().config().listZones();
+    return index < zones.size() ? zones.get(index) : null;
   }
 }

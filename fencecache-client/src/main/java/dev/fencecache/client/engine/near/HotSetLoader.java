@@ -75,8 +75,7 @@ final class HotSetLoader {
   }
 
   private @Nullable Peer findReporter(int slot) {
-    Peer[] nodes = router.getPreferenceList(slot);
-    return ranks[slot] < nodes.length ? nodes[ranks[slot]] : null;
+    return router.findNode(slot, ranks[slot]);
   }
 
   private final class PageCall extends Call {

@@ -198,7 +198,10 @@ final class OriginRead extends DeadlineQueue.Entry {
     call.peer.sendCall(call);
   }
 
-  /** Returns a random one of the untried replicas that are likely to meet the floor. */
+  /**
+   * Returns a random one of the untried replicas that are likely to meet the floor: in this
+   * client's zone, if it has one.
+   */
   private @Nullable ReplicaState drawReplica(Predicate<Peer> condition) {
     long nowNanos = clock.readNanos();
     ReplicaState selected = null;
@@ -209,8 +212,13 @@ final class OriginRead extends DeadlineQueue.Entry {
           && !replica.peer.isInBackoff(nowNanos)
           && replica.isLikelyToMeet(floor.position(), nowNanos)
           && !triedReplicas.contains(replica)
-          && context.getRandom().nextInt(++candidateCount) == 0) {
-        selected = replica;
+          && (selected == null || !selected.peer.isLocal() || replica.peer.isLocal())) {
+        if (selected != null && selected.peer.isLocal() != replica.peer.isLocal()) {
+          candidateCount = 0;
+        }
+        if (context.getRandom().nextInt(++candidateCount) == 0) {
+          selected = replica;
+        }
       }
     }
     return selected;

@@ -61,7 +61,7 @@ public final class CacheUpdater {
       filledNode.sendMessage(leaseFill);
     }
     var fill = new CacheMessage.Fill(key, CacheMessage.NO_LEASE, answer);
-    int remainingCopyCount = router.getPlacement().getCopyCount();
+    int remainingCopyCount = router.countUpdatedCopies(key.getSlot());
     for (Peer node : router.getPreferenceList(key)) {
       // An earlier rank that has restarted still needs the answer, for when the key returns to it.
       if (grant.deferrable() && node.equals(filledNode)) {
@@ -91,7 +91,7 @@ public final class CacheUpdater {
                 new SignedAnswer(
                     receipt.toAnswer(index, write), reply.answerSignatures().get(index)))
             : null;
-    int remainingCopyCount = router.getPlacement().getCopyCount();
+    int remainingCopyCount = router.countUpdatedCopies(write.key().getSlot());
     Peer[] nodes = router.getPreferenceList(write.key());
     int servingRank = router.selectRank(write.key(), 0);
     for (int rank = 0; rank < nodes.length; rank++) {

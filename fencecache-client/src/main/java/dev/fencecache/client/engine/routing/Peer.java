@@ -48,6 +48,7 @@ public final class Peer implements ConnectionHandler {
   private final DeferredMessages deferredMessages;
   private final CallTable<Call> calls = new CallTable<>();
 
+  private boolean local;
   private long repliedAtNanos;
   private long backoffEndNanos;
 
@@ -74,6 +75,15 @@ public final class Peer implements ConnectionHandler {
     this.link = new PeerLink(context, member, this);
     this.largeLink = new LargeValueLink(context, this, link);
     this.deferredMessages = new DeferredMessages(deadlines, link);
+  }
+
+  /** Returns whether the peer is in this client's zone. */
+  public boolean isLocal() {
+    return local;
+  }
+
+  void setLocal(boolean local) {
+    this.local = local;
   }
 
   /** Returns whether a call can be sent. */

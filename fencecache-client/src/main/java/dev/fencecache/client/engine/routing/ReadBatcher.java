@@ -6,7 +6,10 @@ import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Shares packets among reads once their cost has saturated the cache nodes. Reads then wait for a
@@ -42,6 +45,9 @@ public final class ReadBatcher extends DeadlineQueue.Entry {
   private final Counter batchedCounter;
   private final ArrayDeque<Call> calls = new ArrayDeque<>();
   private Peer[] nodes = {};
+  // The nodes that get this client's reads while all are healthy: those of its zone, if it has any.
+  private Peer[] gridNodes = {};
+  private final Map<Peer, Integer> gridIndexes = new HashMap<>();
   private int columnCount = 1;
   private long intervalStartNanos;
   private int readCount;
@@ -59,7 +65,13 @@ public final class ReadBatcher extends DeadlineQueue.Entry {
 
   void setNodes(Peer[] cacheNodes) {
     nodes = cacheNodes;
-    columnCount = Math.max(1, (int) Math.sqrt(nodes.length));
+    Peer[] localNodes = Arrays.stream(nodes).filter(Peer::isLocal).toArray(Peer[]::new);
+    gridNodes = localNodes.length > 0 ? localNodes : nodes;
+    gridIndexes.clear();
+    for (Peer node : gridNodes) {
+      gridIndexes.put(node, gridIndexes.size());
+    }
+    columnCount = Math.max(1, (int) Math.sqrt(gridNodes.length));
   }
 
   /** Forwarding can end, and the delay exceed its limit, while a forwarded read is queued. */
@@ -67,15 +79,17 @@ public final class ReadBatcher extends DeadlineQueue.Entry {
     return Math.min(delayNanos, CacheMessage.ForwardedGet.MAX_DELAY_NANOS);
   }
 
-  /** Returns the node to which a read for the node at {@code nodeIndex} is sent. */
-  Peer selectFirstHop(int nodeIndex) {
-    if (!forwarding || readCount % READS_PER_DIRECT_READ == 0) {
-      return nodes[nodeIndex];
+  /** Returns the node to which a read for {@code target} is sent. */
+  Peer selectFirstHop(Peer target) {
+    Integer index =
+        forwarding && readCount % READS_PER_DIRECT_READ != 0 ? gridIndexes.get(target) : null;
+    if (index == null) {
+      return target;
     }
     Peer forwarder =
-        nodes[rowSeed % (nodes.length / columnCount) * columnCount + nodeIndex % columnCount];
+        gridNodes[rowSeed % (gridNodes.length / columnCount) * columnCount + index % columnCount];
     forwarder.checkHealth();
-    return forwarder.isResponsive() && !forwarder.mayLackDeletes() ? forwarder : nodes[nodeIndex];
+    return forwarder.isResponsive() && !forwarder.mayLackDeletes() ? forwarder : target;
   }
 
   /** Sends the first attempt of a read for {@code target}: at once, unless nodes are congested. */
@@ -129,7 +143,7 @@ public final class ReadBatcher extends DeadlineQueue.Entry {
             && 2 * queuedCount > sampleCount
             && readsPerSecond >= MIN_FORWARDED_READS_PER_SECOND * columnCount;
     congestedIntervalCount = congested ? congestedIntervalCount + 1 : 0;
-    boolean sparse = readsPerSecond < MIN_READS_PER_SECOND * nodes.length;
+    boolean sparse = readsPerSecond < MIN_READS_PER_SECOND * gridNodes.length;
     if (!congested) {
       delayNanos =
           Math.max(

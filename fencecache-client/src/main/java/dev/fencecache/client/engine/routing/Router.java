@@ -1,6 +1,7 @@
 package dev.fencecache.client.engine.routing;
 
 import dev.fencecache.client.engine.loop.DeadlineQueue;
+import dev.fencecache.core.cluster.Location;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Placement;
@@ -44,6 +45,8 @@ public final class Router {
   private final HedgeBudget hedgeBudget;
   private final ReadBatcher batcher;
   private final Map<Member, Peer> peers = new LinkedHashMap<>();
+  private final Location configuredLocation;
+  private Location location;
   private Membership membership = Membership.EMPTY;
   private Placement placement = Placement.of(Membership.EMPTY);
   private Peer[][] preferenceLists = new Peer[Key.SLOT_COUNT][];
@@ -53,7 +56,13 @@ public final class Router {
   private volatile byte[][] uncachedPrefixes = {};
   private @Nullable Peer primary;
 
-  public Router(NodeContext context, DeadlineQueue deadlines, Duration minHedgeDelay) {
+  public Router(
+      NodeContext context,
+      DeadlineQueue deadlines,
+      Duration minHedgeDelay,
+      Location configuredLocation) {
+    this.configuredLocation = configuredLocation;
+    this.location = configuredLocation;
     this.context = context;
     this.deadlines = deadlines;
     this.hedgeBudget = new HedgeBudget(context.getMetrics());
@@ -75,6 +84,11 @@ public final class Router {
     return placement;
   }
 
+  /** Returns where this client runs, by the member list or else by its settings. */
+  public Location getLocation() {
+    return location;
+  }
+
   public HedgeBudget getHedgeBudget() {
     return hedgeBudget;
   }
@@ -85,6 +99,7 @@ public final class Router {
 
   public void updateMembership(Membership newMembership) {
     membership = newMembership;
+    location = newMembership.findLocation(context.getNodeId(), configuredLocation);
     placement = Placement.of(newMembership);
     preferenceLists = new Peer[Key.SLOT_COUNT][];
 
@@ -134,7 +149,10 @@ public final class Router {
     return false;
   }
 
-  /** Returns the cache nodes for {@code key}, most preferred first. Must not be modified. */
+  /**
+   * Returns the cache nodes for {@code key} in order of rank, except that the copy in this client's
+   * zone comes first. This package calls an index in this list a rank too. Must not be modified.
+   */
   public Peer[] getPreferenceList(Key key) {
     return getPreferenceList(key.getSlot());
   }
@@ -143,11 +161,36 @@ public final class Router {
     if (preferenceLists[slot] == null) {
       Peer[] nodes = new Peer[placement.getRankCount()];
       for (int rank = 0; rank < nodes.length; rank++) {
-        nodes[rank] = cacheNodes[placement.getNodeIndex(slot, rank)];
+        nodes[rank] = getNode(slot, rank);
+      }
+      int localRank = placement.findLocalRank(slot, location);
+      if (localRank > 0) {
+        System.arraycopy(nodes, 0, nodes, 1, localRank);
+        nodes[0] = getNode(slot, localRank);
       }
       preferenceLists[slot] = nodes;
     }
     return preferenceLists[slot];
+  }
+
+  /** Returns the node with {@code rank} in the placement, or null if the slot has no such rank. */
+  public @Nullable Peer findNode(int slot, int rank) {
+    return rank < placement.getRankCount() ? getNode(slot, rank) : null;
+  }
+
+  private Peer getNode(int slot, int rank) {
+    return cacheNodes[placement.getNodeIndex(slot, rank)];
+  }
+
+  /**
+   * Returns how many nodes at the head of the preference list get this client's commits and fills.
+   * The copies in other zones than the client's and the owner's keep only what their zone reads.
+   */
+  int countUpdatedCopies(int slot) {
+    if (!placement.isZoned()) {
+      return placement.getCopyCount();
+    }
+    return placement.findLocalRank(slot, location) == Placement.NO_RANK ? 2 : 1;
   }
 
   /**
@@ -195,8 +238,7 @@ public final class Router {
 
   /** Returns the node to which a read for {@code target}, one of the key's nodes, is sent. */
   public Peer selectFirstHop(Key key, Peer target) {
-    int rank = Arrays.asList(getPreferenceList(key)).indexOf(target);
-    return batcher.selectFirstHop(placement.getNodeIndex(key.getSlot(), rank));
+    return batcher.selectFirstHop(target);
   }
 
   public HedgeDelay getReplicaHedgeDelay() {
@@ -265,7 +307,10 @@ public final class Router {
 
   private Peer connectPeer(Member member) {
     HedgeDelay hedgeDelay = member.role() == Role.CACHE ? cacheHedgeDelay : replicaHedgeDelay;
-    return peers.computeIfAbsent(
-        member, key -> new Peer(context, deadlines, hedgeDelay, reconnector, key));
+    Peer peer =
+        peers.computeIfAbsent(
+            member, key -> new Peer(context, deadlines, hedgeDelay, reconnector, key));
+    peer.setLocal(location.containsMember(member));
+    return peer;
   }
 }
