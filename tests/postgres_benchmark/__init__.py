@@ -1,0 +1,1 @@
+"""Measures fencecache on PostgreSQL against plain PostgreSQL in the same run."""

@@ -1,0 +1,34 @@
+"""Measures fencecache on PostgreSQL against plain PostgreSQL, alternately, on a temporary server."""
+
+import argparse
+from collections.abc import Callable, Iterator
+
+from . import commits
+from .deployment import Comparison
+
+# Each takes the seconds per run and the number of runs.
+MEASURES: dict[str, Callable[[int, int], Iterator[Comparison]]] = {
+    "commit_latency": commits.compare_latency,
+    "commit_pipeline": commits.compare_pipeline_rate,
+    "commit_tables": commits.compare_table_counts,
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="scripts/bench-postgres", description=__doc__)
+    parser.add_argument("measures", nargs="*", metavar="MEASURE", help=f"any of {', '.join(MEASURES)}; default: all")
+    parser.add_argument("--seconds", type=int, default=3, help="the duration of one run")
+    parser.add_argument("--run-count", type=int, default=3)
+    arguments = parser.parse_args()
+    if unknown_names := set(arguments.measures) - set(MEASURES):
+        parser.error(f"measure={min(unknown_names)} is not one of {', '.join(MEASURES)}")
+    for name in arguments.measures or MEASURES:
+        for result in MEASURES[name](arguments.seconds, arguments.run_count):
+            print(
+                f"measure={result.name} product_{result.unit}={result.product_value:.3f}",
+                f"reference_{result.unit}={result.reference_value:.3f}",
+                f"ratio={result.product_value / result.reference_value:.2f}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
