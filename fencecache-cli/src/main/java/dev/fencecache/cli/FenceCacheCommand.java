@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.fencecache.cli.canary.CanaryCommand;
 import dev.fencecache.cli.cluster.ConfigCommand;
 import dev.fencecache.cli.cluster.DownCommand;
+import dev.fencecache.cli.cluster.GatewayCommand;
 import dev.fencecache.cli.cluster.InitCommand;
 import dev.fencecache.cli.cluster.MemberCommand;
 import dev.fencecache.cli.cluster.NodeCommand;
@@ -55,6 +56,7 @@ import picocli.CommandLine.Command;
       StopCommand.class,
       RestartCommand.class,
       NodeCommand.class,
+      GatewayCommand.class,
       GetCommand.class,
       PutCommand.class,
       DeleteCommand.class,

@@ -24,11 +24,17 @@ import java.util.function.Predicate;
 public final class EngineClient implements ClusterClient, SessionFloors {
   private final ClientEngine engine;
   private final SessionState session;
-  private final SessionPosition sessionPosition = new SessionPosition(this::getLineage);
+  private final SessionPosition sessionPosition;
 
   /** Opens a session of {@code engine}, which must run on the gateway's event loop. */
   public EngineClient(ClientEngine engine) {
+    this(engine, /* hostSession= */ false);
+  }
+
+  /** The same, with {@code hostSession} as in {@link SessionPosition#SessionPosition}. */
+  public EngineClient(ClientEngine engine, boolean hostSession) {
     this.engine = engine;
+    this.sessionPosition = new SessionPosition(engine::getLineage, hostSession);
     this.session = engine.openSession();
   }
 

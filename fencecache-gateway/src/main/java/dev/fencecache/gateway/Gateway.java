@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fencecache.gateway.command.ClusterClient;
 import dev.fencecache.gateway.connection.ConnectionRegistry;
+import dev.fencecache.gateway.http.HttpAuthorizer;
 import dev.fencecache.gateway.http.HttpConnection;
 import dev.fencecache.gateway.resp.RedisWriteMode;
 import dev.fencecache.gateway.resp.RespConnection;
@@ -12,6 +13,9 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * RESP and HTTP listeners in front of a client. They share the client's event loop, so a near-cache
@@ -23,22 +27,13 @@ public final class Gateway {
   private final NettyRuntime runtime;
   private final GatewaySettings settings;
   private final ConnectionRegistry registry;
-  private final Channel respListener;
-  private final Channel httpListener;
+  private final List<Channel> listeners = new CopyOnWriteArrayList<>();
 
-  /**
-   * Starts to listen. Blocks, so call it off the event loop. Closing the runtime stops the gateway.
-   */
+  /** Creates a gateway without listeners. Closing the runtime stops it. */
   public Gateway(NettyRuntime runtime, ClusterClient client, GatewaySettings settings) {
     this.runtime = runtime;
     this.settings = settings;
-    registry =
-        new ConnectionRegistry(
-            client, settings.accessPolicy(), settings.limits(), runtime.getMetrics());
-    respListener =
-        runtime.bindServer(settings.respAddress(), settings.tls(), this::acceptRespChannel);
-    httpListener =
-        runtime.bindServer(settings.httpAddress(), settings.tls(), this::acceptHttpChannel);
+    registry = new ConnectionRegistry(client, settings.limits(), runtime.getMetrics());
     runtime.execute(
         () ->
             runtime.scheduleRepeating(
@@ -46,12 +41,21 @@ public final class Gateway {
                 () -> registry.closeStalledConnections(runtime.readNanos())));
   }
 
-  public InetSocketAddress getRespAddress() {
-    return (InetSocketAddress) respListener.localAddress();
-  }
-
-  public InetSocketAddress getHttpAddress() {
-    return (InetSocketAddress) httpListener.localAddress();
+  /** Starts to listen, and returns the bound address. Blocks, so call it off the event loop. */
+  public SocketAddress openListener(Listener listener) {
+    Channel bound =
+        runtime.bindServer(
+            listener.address(),
+            listener.tls(),
+            _ -> runtime.getEventLoop(),
+            channel -> {
+              switch (listener.protocol()) {
+                case RESP -> acceptRespChannel(channel, listener);
+                case HTTP -> acceptHttpChannel(channel, listener);
+              }
+            });
+    listeners.add(bound);
+    return bound.localAddress();
   }
 
   /**
@@ -59,18 +63,18 @@ public final class Gateway {
    * are answered. Call it on the event loop.
    */
   public void drain(Runnable listener) {
-    var _ = respListener.close();
-    var _ = httpListener.close();
+    listeners.forEach(Channel::close);
     registry.drain(listener);
   }
 
-  private void acceptRespChannel(Channel channel) {
+  private void acceptRespChannel(Channel channel, Listener listener) {
     if (tryAccept(channel, "-OVERLOADED %s\r\n")) {
-      RespConnection.initializeChannel(registry, channel, settings.redisWriteMode());
+      RespConnection.initializeChannel(
+          registry, channel, listener.accessPolicy(), settings.redisWriteMode());
     }
   }
 
-  private void acceptHttpChannel(Channel channel) {
+  private void acceptHttpChannel(Channel channel, Listener listener) {
     String refusalFormat =
         """
         HTTP/1.1 503 Service Unavailable\r
@@ -81,7 +85,11 @@ public final class Gateway {
         """;
     if (tryAccept(channel, refusalFormat)) {
       HttpConnection.initializeChannel(
-          registry, channel, settings.redisWriteMode() == RedisWriteMode.COMMIT);
+          registry,
+          channel,
+          new HttpAuthorizer(
+              listener.accessPolicy(), listener.address() instanceof InetSocketAddress),
+          settings.redisWriteMode() == RedisWriteMode.COMMIT);
     }
   }
 

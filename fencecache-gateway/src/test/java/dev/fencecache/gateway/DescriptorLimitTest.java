@@ -9,7 +9,6 @@ import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.transport.TransportSettings;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,18 +24,13 @@ class DescriptorLimitTest {
     private GatewayProcess() {}
 
     public static void main(String[] arguments) throws IOException {
-      var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-      var settings =
-          new GatewaySettings(
-              anyPort,
-              anyPort,
-              RedisWriteMode.REJECT,
-              EmbeddedGateway.AUTHENTICATED,
-              null,
-              ConnectionLimits.DEFAULTS);
+      var settings = new GatewaySettings(RedisWriteMode.REJECT, ConnectionLimits.DEFAULTS);
       try (var runtime = new NettyRuntime("gateway-1", TransportSettings.createDefault())) {
         var gateway = new Gateway(runtime, new ScriptedClient(), settings);
-        System.out.println(gateway.getRespAddress().getPort());
+        System.out.println(
+            GatewaySocketTest.openListener(
+                    gateway, Listener.Protocol.RESP, EmbeddedGateway.AUTHENTICATED)
+                .getPort());
         System.in.transferTo(System.out);
       }
     }

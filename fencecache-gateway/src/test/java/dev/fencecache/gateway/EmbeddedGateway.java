@@ -7,6 +7,7 @@ import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.gateway.connection.ConnectionLimits;
 import dev.fencecache.gateway.connection.ConnectionRegistry;
+import dev.fencecache.gateway.http.HttpAuthorizer;
 import dev.fencecache.gateway.http.HttpConnection;
 import dev.fencecache.gateway.resp.RedisWriteMode;
 import dev.fencecache.gateway.resp.RespConnection;
@@ -30,6 +31,7 @@ final class EmbeddedGateway {
   final ScriptedClient client = new ScriptedClient();
   final Metrics metrics = new Metrics();
   final ConnectionRegistry registry;
+  private final AccessPolicy policy;
 
   /** The caller's end of a connection. Text stands for bytes in ISO-8859-1. */
   record Caller(EmbeddedChannel channel) {
@@ -65,7 +67,8 @@ final class EmbeddedGateway {
   }
 
   EmbeddedGateway(AccessPolicy policy) {
-    registry = new ConnectionRegistry(client, policy, LIMITS, metrics);
+    this.policy = policy;
+    registry = new ConnectionRegistry(client, LIMITS, metrics);
   }
 
   static String encodeCommands(String... commands) {
@@ -87,7 +90,7 @@ final class EmbeddedGateway {
 
   Caller openResp(RedisWriteMode mode) {
     var channel = new EmbeddedChannel();
-    RespConnection.initializeChannel(registry, channel, mode);
+    RespConnection.initializeChannel(registry, channel, policy, mode);
     return new Caller(channel);
   }
 
@@ -97,7 +100,8 @@ final class EmbeddedGateway {
 
   Caller openHttp(boolean acceptsPlainWrites) {
     var channel = new EmbeddedChannel();
-    HttpConnection.initializeChannel(registry, channel, acceptsPlainWrites);
+    HttpConnection.initializeChannel(
+        registry, channel, new HttpAuthorizer(policy, /* checksHost= */ true), acceptsPlainWrites);
     return new Caller(channel);
   }
 

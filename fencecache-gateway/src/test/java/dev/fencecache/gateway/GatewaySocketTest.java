@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchIOException;
 
 import dev.fencecache.gateway.resp.RedisWriteMode;
+import dev.fencecache.transport.AccessPolicy;
 import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.transport.TransportSettings;
 import java.io.ByteArrayOutputStream;
@@ -26,19 +27,21 @@ import org.junit.jupiter.api.Timeout;
 class GatewaySocketTest {
   private final NettyRuntime runtime =
       new NettyRuntime("gateway-1", TransportSettings.createDefault());
-  private final InetSocketAddress anyPort =
-      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
   private final Gateway gateway =
       new Gateway(
           runtime,
           new ScriptedClient(),
-          new GatewaySettings(
-              anyPort,
-              anyPort,
-              RedisWriteMode.COMMIT,
-              EmbeddedGateway.ANONYMOUS,
-              null,
-              EmbeddedGateway.LIMITS));
+          new GatewaySettings(RedisWriteMode.COMMIT, EmbeddedGateway.LIMITS));
+  private final InetSocketAddress respAddress =
+      openListener(gateway, Listener.Protocol.RESP, EmbeddedGateway.ANONYMOUS);
+  private final InetSocketAddress httpAddress =
+      openListener(gateway, Listener.Protocol.HTTP, EmbeddedGateway.ANONYMOUS);
+
+  static InetSocketAddress openListener(
+      Gateway gateway, Listener.Protocol protocol, AccessPolicy policy) {
+    var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    return (InetSocketAddress) gateway.openListener(new Listener(protocol, anyPort, policy, null));
+  }
 
   @AfterEach
   void closeRuntime() {
@@ -49,7 +52,7 @@ class GatewaySocketTest {
   void answersLongPipelineOfCallerThatHasEndedItsOutput() throws IOException {
     String value = "x".repeat(4096);
     try (Socket caller =
-        sendText(gateway.getRespAddress(), "DB.PUT a " + value + "\n" + "GET a\n".repeat(5000))) {
+        sendText(respAddress, "DB.PUT a " + value + "\n" + "GET a\n".repeat(5000))) {
       caller.shutdownOutput();
 
       assertThat(caller.getInputStream().readAllBytes().length)
@@ -59,7 +62,7 @@ class GatewaySocketTest {
 
   @Test
   void answersCallerThatHasEndedItsOutput() throws IOException {
-    try (Socket caller = sendText(gateway.getRespAddress(), "DB.PUT a 1\nGET a\n")) {
+    try (Socket caller = sendText(respAddress, "DB.PUT a 1\nGET a\n")) {
       caller.shutdownOutput();
 
       assertThat(caller.getInputStream()).hasContent(":1\r\n$1\r\n1\r\n");
@@ -69,8 +72,7 @@ class GatewaySocketTest {
   @Test
   void answersHttpPipelineAndRejectsTruncatedHeadersAtEndOfInput() throws IOException {
     String headers = "GET /v1/keys/a HTTP/1.1\r\nHost: localhost\r\n";
-    try (Socket caller =
-        sendText(gateway.getHttpAddress(), (headers + "\r\n").repeat(2) + headers)) {
+    try (Socket caller = sendText(httpAddress, (headers + "\r\n").repeat(2) + headers)) {
       caller.shutdownOutput();
 
       assertThat(caller.getInputStream())
@@ -81,7 +83,7 @@ class GatewaySocketTest {
 
   @Test
   void countsNoBufferForConnectionThatIsClosing() throws IOException {
-    try (Socket caller = sendText(gateway.getRespAddress(), "QUIT\n")) {
+    try (Socket caller = sendText(respAddress, "QUIT\n")) {
       assertThat(caller.getInputStream()).hasContent("+OK\r\n");
 
       assertThat(
@@ -99,11 +101,11 @@ class GatewaySocketTest {
   void namesConnectionLimitInRefusal() throws IOException {
     var callers = new ArrayList<Socket>();
     while (callers.size() < EmbeddedGateway.LIMITS.maxConnectionCount()) {
-      callers.add(sendText(gateway.getRespAddress(), "PING\n"));
+      callers.add(sendText(respAddress, "PING\n"));
       assertThat(callers.getLast().getInputStream().read()).isEqualTo('+');
     }
 
-    try (Socket refused = sendText(gateway.getHttpAddress(), "")) {
+    try (Socket refused = sendText(httpAddress, "")) {
       assertThat(refused.getInputStream())
           .asString(UTF_8)
           .startsWith("HTTP/1.1 503")
@@ -123,7 +125,7 @@ class GatewaySocketTest {
           gateway.drain(() -> {});
         });
 
-    try (Socket caller = sendText(gateway.getHttpAddress(), "")) {
+    try (Socket caller = sendText(httpAddress, "")) {
       // Another thread accepts the connection, and queues it for the blocked event loop.
       var _ = accepted.completeOnTimeout(null, 200, TimeUnit.MILLISECONDS);
       caller.setSoTimeout(30_000);

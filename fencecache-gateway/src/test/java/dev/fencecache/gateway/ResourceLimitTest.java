@@ -94,7 +94,8 @@ class ResourceLimitTest {
     var allocator = new UnpooledByteBufAllocator(true);
     var reader = new Caller(new EmbeddedChannel());
     reader.channel().config().setAllocator(allocator);
-    RespConnection.initializeChannel(gateway.registry, reader.channel(), RedisWriteMode.COMMIT);
+    RespConnection.initializeChannel(
+        gateway.registry, reader.channel(), EmbeddedGateway.ANONYMOUS, RedisWriteMode.COMMIT);
     client.putRow("a", LARGEST_VALUE);
     client.paused = true;
     reader.sendCommands("GET a");

@@ -65,8 +65,14 @@ final class ScriptedClient implements ClusterClient {
   private final Map<Permit, Receipt> receipts = new HashMap<>();
   private long lastPermitNumber;
   private final Map<Key, Answer> rows = new HashMap<>();
-  private final SessionPosition sessionPosition = new SessionPosition(this::getLineage);
+  private SessionPosition sessionPosition =
+      new SessionPosition(this::getLineage, /* hostSession= */ false);
   private final Map<Key, Long> sessionFloors = new HashMap<>();
+
+  /** Makes later connections those of a host gateway. */
+  void useHostSession() {
+    sessionPosition = new SessionPosition(this::getLineage, /* hostSession= */ true);
+  }
 
   /** Commits a row as another client would. */
   void putRow(String key, String value) {

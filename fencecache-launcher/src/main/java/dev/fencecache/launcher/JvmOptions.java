@@ -2,6 +2,7 @@ package dev.fencecache.launcher;
 
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.GatewayConfig;
 import dev.fencecache.launcher.node.AotCache;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,9 @@ public final class JvmOptions {
           "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
           "-Dorg.slf4j.simpleLogger.showShortLogName=true",
           "-Dorg.slf4j.simpleLogger.log.org.apache.ratis=warn");
+
+  private static final List<String> CONCURRENT_COLLECTOR_OPTIONS =
+      List.of("-XX:+UseZGC", "-Xms128m", "-XX:CICompilerCount=2");
 
   /** The event loop count of a cache node, whose own JVM is told that it has one processor. */
   public static final String CACHE_THREADS_PROPERTY = "fencecache.cache.threads";
@@ -43,10 +47,19 @@ public final class JvmOptions {
 
   private JvmOptions() {}
 
-  public static List<String> create(ClusterConfig config, Role role) {
+  /** Returns the options of a gateway, whether or not it is a member. */
+  public static List<String> createForGateway(GatewayConfig config) {
     var options = new ArrayList<>(COMMON);
-    if (role != Role.CACHE) {
-      options.addAll(List.of("-XX:+UseZGC", "-Xms128m", "-XX:CICompilerCount=2"));
+    options.addAll(CONCURRENT_COLLECTOR_OPTIONS);
+    options.add("-Xmx" + config.computeHeapBytes());
+    return options;
+  }
+
+  public static List<String> create(ClusterConfig config, Role role) {
+    var options =
+        new ArrayList<>(role == Role.GATEWAY ? createForGateway(config.gateway()) : COMMON);
+    if (role != Role.CACHE && role != Role.GATEWAY) {
+      options.addAll(CONCURRENT_COLLECTOR_OPTIONS);
     }
     switch (role) {
       case PRIMARY_GROUP, REPLICA -> {
@@ -56,7 +69,7 @@ public final class JvmOptions {
         // Returned memory would have to be faulted in again under load.
         options.add("-XX:-ZUncommit");
       }
-      case GATEWAY -> options.add("-Xmx" + config.gateway().computeHeapBytes());
+      case GATEWAY -> {}
       case RELAY -> options.add("-Xmx1g");
       case CACHE -> {
         options.addAll(

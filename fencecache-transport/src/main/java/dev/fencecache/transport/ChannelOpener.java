@@ -14,6 +14,7 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -51,13 +52,13 @@ final class ChannelOpener {
   }
 
   /** Returns a bound listener, whose {@code acceptor} must call {@link #acceptChannel}. Blocks. */
-  Channel bindListener(InetSocketAddress address, Consumer<Channel> acceptor) {
+  Channel bindListener(SocketAddress address, Consumer<Channel> acceptor) {
     quota.measureFreeDescriptors();
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoop)
-            .channelFactory(Sockets.getServerChannelFactory())
-            .option(ChannelOption.SO_REUSEADDR, true)
+            .channelFactory(Sockets.getServerChannelFactory(address))
+            .option(ChannelOption.SO_REUSEADDR, address instanceof InetSocketAddress ? true : null)
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 // With respectMaybeMoreData, epoll accepts one connection per poll.
@@ -65,7 +66,7 @@ final class ChannelOpener {
                     .respectMaybeMoreData(false)
                     .maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
             .childHandler(createInitializer(acceptor.andThen(quota::addChannel)))
-            .bind(address)
+            .bind(Sockets.convertAddress(address))
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       throw new UncheckedIOException(

@@ -14,6 +14,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,9 +106,11 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
    * off the event loop.
    */
   public ServerContext createPool(int loopCount) {
-    if (loopCount == 1) {
-      return this;
-    }
+    return loopCount == 1 ? this : new EventLoopPool(createLoops(loopCount));
+  }
+
+  /** Like {@link #createPool}, but returns the event loops themselves, with this one first. */
+  public List<NettyRuntime> createLoops(int loopCount) {
     var loops = new ArrayList<>(List.of(this));
     while (loops.size() < loopCount) {
       loops.add(new NettyRuntime(nodeId, settings, metrics, opener, loops.size()));
@@ -115,7 +118,7 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
     loops.forEach(loop -> loop.execute(() -> loop.connections.divideBufferLimit(loopCount)));
     workers = List.copyOf(loops.subList(1, loopCount));
     setFaults(faults);
-    return new EventLoopPool(loops);
+    return loops;
   }
 
   @Override
@@ -152,12 +155,22 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
                 .attachChannel(channel));
   }
 
+  /** Binds a listener whose channels this event loop serves. */
+  public Channel bindServer(
+      SocketAddress address, @Nullable TlsContexts tls, Consumer<Channel> initializer) {
+    return bindServer(address, tls, channel -> eventLoop, initializer);
+  }
+
   /**
-   * Binds a listener of any protocol. {@code initializer} runs on this event loop, after the TLS
-   * handshake if there is one. Blocks, so call it off the event loop.
+   * Binds a TCP or Unix socket listener of any protocol. {@code initializer} runs on the event loop
+   * that {@code loopSelector} returns for the channel, after the TLS handshake if there is one.
+   * Blocks, so call it off the event loop.
    */
   public Channel bindServer(
-      InetSocketAddress address, @Nullable TlsContexts tls, Consumer<Channel> initializer) {
+      SocketAddress address,
+      @Nullable TlsContexts tls,
+      Function<Channel, EventLoop> loopSelector,
+      Consumer<Channel> initializer) {
     Consumer<Channel> admission =
         channel -> {
           String limit = quota.admitClient(channel, Integer.MAX_VALUE);
@@ -170,7 +183,8 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
           }
         };
     return opener.bindListener(
-        address, channel -> opener.acceptChannel(channel, tls, eventLoop, admission));
+        address,
+        channel -> opener.acceptChannel(channel, tls, loopSelector.apply(channel), admission));
   }
 
   /**

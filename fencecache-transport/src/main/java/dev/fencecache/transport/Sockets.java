@@ -8,13 +8,18 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerDomainSocketChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerDomainSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.net.SocketAddress;
+import java.net.UnixDomainSocketAddress;
 
 /** Creates event loops and channels: epoll where it is available, otherwise NIO. */
 final class Sockets {
@@ -43,8 +48,18 @@ final class Sockets {
     return USES_EPOLL ? EpollSocketChannel::new : NioSocketChannel::new;
   }
 
-  static ChannelFactory<ServerChannel> getServerChannelFactory() {
+  static ChannelFactory<ServerChannel> getServerChannelFactory(SocketAddress address) {
+    if (address instanceof UnixDomainSocketAddress) {
+      return USES_EPOLL ? EpollServerDomainSocketChannel::new : NioServerDomainSocketChannel::new;
+    }
     return USES_EPOLL ? EpollServerSocketChannel::new : NioServerSocketChannel::new;
+  }
+
+  /** Returns {@code address} in the form that the channels of this class bind. */
+  static SocketAddress convertAddress(SocketAddress address) {
+    return USES_EPOLL && address instanceof UnixDomainSocketAddress unixAddress
+        ? new DomainSocketAddress(unixAddress.getPath().toString())
+        : address;
   }
 
   /**

@@ -9,7 +9,6 @@ import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.node.NodeMain;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -57,18 +56,9 @@ public final class NodeCommand implements Callable<Integer> {
             : new ClusterDirectory(dataDirectory);
     List<String> arguments =
         NodeMain.createArguments(configFile, nodeId, directory.getNodeDirectory(nodeId));
-    // The start script sets this variable, and replaces itself with the command written to the
-    // file.
-    String commandFile = System.getenv("FENCECACHE_COMMAND_FILE");
-    if (commandFile == null) {
-      NodeMain.main(arguments.toArray(String[]::new));
-    } else {
-      ProcessBuilder builder = NodeMain.createCommand(JvmOptions.create(config, role), arguments);
-      builder
-          .command()
-          .addAll(0, List.of("env", "CLASSPATH=" + builder.environment().get("CLASSPATH")));
-      Files.writeString(Path.of(commandFile), String.join("\0", builder.command()) + "\0");
-    }
+    ForegroundProcess.runServer(
+        NodeMain.createCommand(JvmOptions.create(config, role), arguments),
+        () -> NodeMain.main(arguments.toArray(String[]::new)));
     return ExitCodes.SUCCESS;
   }
 }

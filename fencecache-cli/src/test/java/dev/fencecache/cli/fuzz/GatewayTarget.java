@@ -23,6 +23,7 @@ import dev.fencecache.gateway.command.ClusterClient;
 import dev.fencecache.gateway.command.SessionPosition;
 import dev.fencecache.gateway.connection.ConnectionLimits;
 import dev.fencecache.gateway.connection.ConnectionRegistry;
+import dev.fencecache.gateway.http.HttpAuthorizer;
 import dev.fencecache.gateway.http.HttpConnection;
 import dev.fencecache.gateway.resp.RedisWriteMode;
 import dev.fencecache.gateway.resp.RespConnection;
@@ -53,7 +54,7 @@ record GatewayTarget(BiConsumer<ConnectionRegistry, Channel> initializer, List<S
   static GatewayTarget createForResp() {
     return new GatewayTarget(
         (registry, channel) ->
-            RespConnection.initializeChannel(registry, channel, RedisWriteMode.COMMIT),
+            RespConnection.initializeChannel(registry, channel, POLICY, RedisWriteMode.COMMIT),
         List.of(
             "*2\r\n$3\r\nGET\r\n$1\r\na\r\n*3\r\n$3\r\nSET\r\n$1\r\na\r\n$0\r\n\r\n*0\r\n*1\r\n$2000000\r\nx",
             "HELLO 3 AUTH default reader SETNAME n\r\nCLIENT SETINFO LIB-NAME x\r\nMGET a b\r\nDEL a\r\nQUIT\r\n",
@@ -69,7 +70,11 @@ record GatewayTarget(BiConsumer<ConnectionRegistry, Channel> initializer, List<S
     String host = " HTTP/1.1\r\nHost: localhost:1\r\n";
     return new GatewayTarget(
         (registry, channel) ->
-            HttpConnection.initializeChannel(registry, channel, /* acceptsPlainWrites= */ true),
+            HttpConnection.initializeChannel(
+                registry,
+                channel,
+                new HttpAuthorizer(POLICY, /* checksHost= */ true),
+                /* acceptsPlainWrites= */ true),
         List.of(
             "GET /v1/keys/a%2F?max_staleness_ms=5&primary=true"
                 + host
@@ -106,8 +111,7 @@ record GatewayTarget(BiConsumer<ConnectionRegistry, Channel> initializer, List<S
     var client = new RecordingClient();
     var metrics = new Metrics();
     var channel = new EmbeddedChannel();
-    initializer.accept(
-        new ConnectionRegistry(client, POLICY, ConnectionLimits.DEFAULTS, metrics), channel);
+    initializer.accept(new ConnectionRegistry(client, ConnectionLimits.DEFAULTS, metrics), channel);
     var packets = new ArrayList<ByteBuf>();
     for (int offset = 0; offset < input.length && channel.isOpen(); offset += packetBytes) {
       packets.add(
@@ -129,7 +133,8 @@ record GatewayTarget(BiConsumer<ConnectionRegistry, Channel> initializer, List<S
   private static final class RecordingClient implements ClusterClient {
     private static final LogPosition POSITION = new LogPosition(1, 1);
 
-    private final SessionPosition sessionPosition = new SessionPosition(this::getLineage);
+    private final SessionPosition sessionPosition =
+        new SessionPosition(this::getLineage, /* hostSession= */ false);
     private final List<String> calls = new ArrayList<>();
 
     @Override

@@ -136,7 +136,7 @@ public final class CommandQueue {
 
   /** Returns the token for everything that the connection has written and read. */
   public String exportToken() {
-    return client.formatToken(floor.getHighestPosition());
+    return client.formatToken(floor.computeTokenFloor());
   }
 
   /** Discards every command. A commit that has not started never does. */

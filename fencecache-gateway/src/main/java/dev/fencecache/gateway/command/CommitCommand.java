@@ -1,5 +1,6 @@
 package dev.fencecache.gateway.command;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.fencecache.client.engine.commit.CommitOptions;
@@ -9,7 +10,7 @@ import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.RequestRejectedException;
 import dev.fencecache.client.request.RequestIds;
-import dev.fencecache.core.cluster.GatewayRosterRow;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Permit;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * a repeat or is too late. Its timeout runs from its arrival. Confined to the event loop.
  */
 public final class CommitCommand extends Command {
+  private static final byte[] RESERVED_PREFIX = Membership.RESERVED_PREFIX.getBytes(UTF_8);
+
   /**
    * {@code QUEUED} becomes {@code PREPARING}, which becomes {@code SENT} or {@code FAILED}. {@code
    * SENT} becomes {@code COMMITTED} or {@code FAILED}, or {@code PREPARING} after an attempt that
@@ -99,11 +102,12 @@ public final class CommitCommand extends Command {
     state = State.PREPARING;
     predecessorId = predecessor == null ? null : predecessor.transaction.requestId();
     String token = request.token();
-    if (request.writes().stream().anyMatch(write -> write.key().equals(GatewayRosterRow.KEY))) {
-      // The origin would accept it, because it sees the gateway's own credential.
+    if (request.writes().stream().anyMatch(write -> write.key().startsWith(RESERVED_PREFIX))) {
+      // The origin could accept it, because it sees the gateway's own credential.
       recordFailure(
           new RequestRejectedException(
-              ErrorCode.PERMISSION_DENIED, "key=" + GatewayRosterRow.KEY + " is reserved"));
+              ErrorCode.PERMISSION_DENIED,
+              "the key prefix " + Membership.RESERVED_PREFIX + " is reserved"));
     } else if (token == null) {
       startTransaction();
     } else {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A connection's opening probe, and the highest position that it has observed since. The probe
  * covers whatever the caller wrote or read before it connected, through any gateway. {@code
- * DB.SYNC} replaces it with a new probe.
+ * DB.SYNC} replaces it with a new probe. On a host gateway, connections share one.
  */
 final class ConnectionFloor implements ResultCallback<LogPosition> {
   private final ClusterClient client;
@@ -24,6 +24,7 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
   private long sessionLossCount;
   private boolean pendingProbeOutdated;
   private boolean lossUnreported;
+  private boolean mayShareProbe = true;
 
   ConnectionFloor(ClusterClient client) {
     this.client = client;
@@ -32,7 +33,14 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
 
   /** Returns the requirement of a plain read, or null if it needs a new opening probe. */
   @Nullable ReadRequirement findRequirement() {
-    return isOutdated() ? null : requirement;
+    if (isOutdated()) {
+      return null;
+    }
+    LogPosition shared = mayShareProbe ? sessionPosition.findSharedProbe() : null;
+    if (shared != null) {
+      adoptProbe(shared);
+    }
+    return lossUnreported ? null : requirement;
   }
 
   /**
@@ -67,7 +75,7 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
 
   /** Yields the requirement from a new opening probe. */
   void awaitOpeningProbe(ResultCallback<ReadRequirement> callback) {
-    requirement = null;
+    clearRequirement();
     waiters.add(callback);
     if (waiters.size() == 1) {
       sendProbe();
@@ -76,7 +84,7 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
 
   /** Makes later reads wait for a probe that is sent after this call. */
   void discardProbe() {
-    requirement = null;
+    clearRequirement();
     pendingProbeOutdated = !waiters.isEmpty();
   }
 
@@ -110,11 +118,15 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
       historyId = client.getLineage().historyId();
       highestPosition = Math.max(highestPosition, position);
     } else {
-      requirement = null;
+      clearRequirement();
     }
   }
 
-  LogPosition getHighestPosition() {
+  LogPosition computeTokenFloor() {
+    return sessionPosition.computeTokenFloor(getHighestPosition());
+  }
+
+  private LogPosition getHighestPosition() {
     return new LogPosition(historyId, highestPosition);
   }
 
@@ -124,15 +136,8 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
       sendProbe();
       return;
     }
-    boolean positionLost = hasLostPosition();
-    lossUnreported |= positionLost;
-    sessionLossCount = sessionPosition.getLossCount();
-    highestPosition = Math.max(positionLost ? 0 : highestPosition, probe.position());
-    historyId = probe.historyId();
-    var opened =
-        new ReadRequirement(
-            ReadRequirement.MAX_STALENESS_NANOS, /* primaryOnly= */ false, 0, probe);
-    requirement = opened;
+    sessionPosition.offerProbe(probe);
+    ReadRequirement opened = adoptProbe(probe);
     takeWaiters().forEach(waiter -> waiter.onResult(opened));
   }
 
@@ -144,6 +149,25 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
     } else {
       takeWaiters().forEach(waiter -> waiter.onFailure(error));
     }
+  }
+
+  private ReadRequirement adoptProbe(LogPosition probe) {
+    mayShareProbe = false;
+    boolean positionLost = hasLostPosition();
+    lossUnreported |= positionLost;
+    sessionLossCount = sessionPosition.getLossCount();
+    highestPosition = Math.max(positionLost ? 0 : highestPosition, probe.position());
+    historyId = probe.historyId();
+    var opened =
+        new ReadRequirement(
+            ReadRequirement.MAX_STALENESS_NANOS, /* primaryOnly= */ false, 0, probe);
+    requirement = opened;
+    return opened;
+  }
+
+  private void clearRequirement() {
+    requirement = null;
+    mayShareProbe = false;
   }
 
   private void sendProbe() {

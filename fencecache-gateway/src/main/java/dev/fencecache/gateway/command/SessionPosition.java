@@ -1,46 +1,96 @@
 package dev.fencecache.gateway.command;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The highest position that any connection of the session has observed, and the number of histories
  * that have lost it. The connections of a pool have one caller, so each of them reports such a
- * loss. Confined to the event loop.
+ * loss. Thread-safe.
  */
 public final class SessionPosition {
-  private final Supplier<Lineage> lineageSource;
-  private long historyId = LogPosition.NO_HISTORY;
-  private long highestPosition;
-  private long lossCount;
+  private record State(Lineage lineage, long highestPosition, long lossCount) {}
 
-  public SessionPosition(Supplier<Lineage> lineageSource) {
+  private final Supplier<Lineage> lineageSource;
+  private final boolean hostSession;
+  private final AtomicReference<State> state;
+  private volatile @Nullable LogPosition sharedProbe;
+
+  /**
+   * Creates the position of a session that has observed nothing.
+   *
+   * @param hostSession whether every caller's past is in this process, in a predecessor that has
+   *     sent its last reply, or in a token. One opening probe then serves all connections, and a
+   *     token covers them all.
+   */
+  public SessionPosition(Supplier<Lineage> lineageSource, boolean hostSession) {
     this.lineageSource = lineageSource;
+    this.hostSession = hostSession;
+    state = new AtomicReference<>(new State(lineageSource.get(), 0, 0));
   }
 
   /** Records a position, unless the current history lacks it. */
   public void observePosition(LogPosition observed) {
-    if (adoptLineage().containsPosition(observed)) {
-      highestPosition = Math.max(highestPosition, observed.position());
-    }
+    State current;
+    do {
+      current = adoptLineage();
+    } while (observed.position() > current.highestPosition()
+        && current.lineage().containsPosition(observed)
+        && !state.compareAndSet(
+            current, new State(current.lineage(), observed.position(), current.lossCount())));
   }
 
   long getLossCount() {
-    adoptLineage();
-    return lossCount;
+    return adoptLineage().lossCount();
   }
 
-  private Lineage adoptLineage() {
-    Lineage lineage = lineageSource.get();
-    if (lineage.historyId() != historyId) {
-      if (highestPosition > 0
-          && !lineage.containsPosition(new LogPosition(historyId, highestPosition))) {
-        lossCount++;
-        highestPosition = Math.clamp(lineage.findFork(historyId), 0, highestPosition);
-      }
-      historyId = lineage.historyId();
+  /** Returns an opening probe of the current history that a new connection may use, or null. */
+  @Nullable LogPosition findSharedProbe() {
+    LogPosition probe = sharedProbe;
+    return probe != null && probe.historyId() == lineageSource.get().historyId() ? probe : null;
+  }
+
+  /** Keeps the first opening probe of each history, which the caches have long passed. */
+  void offerProbe(LogPosition probe) {
+    if (hostSession && findSharedProbe() == null) {
+      sharedProbe = probe;
     }
-    return lineage;
+  }
+
+  /** Returns the floor of the token of a connection that has observed {@code position}. */
+  LogPosition computeTokenFloor(LogPosition position) {
+    State current = adoptLineage();
+    return hostSession
+            && current.highestPosition() > position.position()
+            && current.lineage().containsPosition(position)
+        ? new LogPosition(current.lineage().historyId(), current.highestPosition())
+        : position;
+  }
+
+  private State adoptLineage() {
+    while (true) {
+      // In this order, the lineage is never older than the state's.
+      State current = requireNonNull(state.get());
+      Lineage lineage = lineageSource.get();
+      long historyId = current.lineage().historyId();
+      if (lineage.historyId() == historyId) {
+        return current;
+      }
+      long highest = current.highestPosition();
+      boolean lost = highest > 0 && !lineage.containsPosition(new LogPosition(historyId, highest));
+      state.compareAndSet(
+          current,
+          lost
+              ? new State(
+                  lineage,
+                  Math.clamp(lineage.findFork(historyId), 0, highest),
+                  current.lossCount() + 1)
+              : new State(lineage, highest, current.lossCount()));
+    }
   }
 }

@@ -4,7 +4,6 @@ import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.gateway.command.ClusterClient;
 import dev.fencecache.gateway.command.ReadWindow;
-import dev.fencecache.transport.AccessPolicy;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class ConnectionRegistry {
 
   private final ClusterClient client;
-  private final AccessPolicy accessPolicy;
+
   private final ConnectionLimits limits;
   private final Metrics metrics;
   private final Set<GatewayConnection> connections = new LinkedHashSet<>();
@@ -30,20 +29,15 @@ public final class ConnectionRegistry {
   private long bufferedBytes;
   private @Nullable Runnable drainListener;
 
-  public ConnectionRegistry(
-      ClusterClient client, AccessPolicy accessPolicy, ConnectionLimits limits, Metrics metrics) {
+  public ConnectionRegistry(ClusterClient client, ConnectionLimits limits, Metrics metrics) {
     this.client = client;
-    this.accessPolicy = accessPolicy;
+
     this.limits = limits;
     this.metrics = metrics;
     requestCounter = metrics.getCounter("gateway_requests_total");
     acceptedCounter = metrics.getCounter("gateway_accepted_connections_total");
     metrics.registerGauge("gateway_connections", connections::size);
     metrics.registerGauge("gateway_buffered_bytes", () -> (double) bufferedBytes);
-  }
-
-  public AccessPolicy getAccessPolicy() {
-    return accessPolicy;
   }
 
   public ConnectionLimits getLimits() {

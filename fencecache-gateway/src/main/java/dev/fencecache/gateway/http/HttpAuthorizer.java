@@ -17,16 +17,23 @@ import java.util.regex.Pattern;
  * attach no bearer credential by themselves, but a page can reach an anonymous loopback listener,
  * directly or by pointing its own host name at it (DNS rebinding).
  */
-final class HttpAuthorizer {
+public final class HttpAuthorizer {
   private static final String BEARER_PREFIX = "Bearer ";
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile(
           "(localhost|127(\\.[0-9]{1,3}){3}|\\[::1])(:[0-9]{1,5})?", Pattern.CASE_INSENSITIVE);
 
-  private HttpAuthorizer() {}
+  private final AccessPolicy policy;
+  private final boolean checksHost;
+
+  /** {@code checksHost} is false for a Unix socket, which no web page can reach. */
+  public HttpAuthorizer(AccessPolicy policy, boolean checksHost) {
+    this.policy = policy;
+    this.checksHost = checksHost;
+  }
 
   /** Throws {@link HttpError} unless the sender of {@code request} may use its method. */
-  static void authorizeRequest(HttpRequest request, AccessPolicy policy) {
+  void authorizeRequest(HttpRequest request) {
     HttpHeaders headers = request.headers();
     // A browser sends "none" for an address that its user typed.
     if (headers.contains(HttpHeaderNames.ORIGIN)
@@ -43,7 +50,9 @@ final class HttpAuthorizer {
           Map.of("WWW-Authenticate", "Bearer"));
     }
     String host = String.join(",", headers.getAll(HttpHeaderNames.HOST));
-    if (credential.equals(AccessPolicy.ANONYMOUS) && !LOOPBACK_HOST.matcher(host).matches()) {
+    if (checksHost
+        && credential.equals(AccessPolicy.ANONYMOUS)
+        && !LOOPBACK_HOST.matcher(host).matches()) {
       throw forbid(
           "Host=" + Arguments.quoteText(host) + " is not loopback, so a credential is required");
     }

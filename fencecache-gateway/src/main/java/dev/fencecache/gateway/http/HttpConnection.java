@@ -55,6 +55,7 @@ public final class HttpConnection extends GatewayConnection {
   private static final int OBJECT_OVERHEAD_BYTES = 128;
 
   private final MeasuredRequestDecoder decoder = new MeasuredRequestDecoder();
+  private final HttpAuthorizer authorizer;
   private final HttpRouter router;
   private final Queue<HttpObject> input = new ArrayDeque<>();
   private long inputBytes;
@@ -62,14 +63,22 @@ public final class HttpConnection extends GatewayConnection {
   private @Nullable HttpRequest currentRequest;
   private ByteArrayOutputStream currentBody = new ByteArrayOutputStream(0);
 
-  private HttpConnection(ConnectionRegistry registry, Channel channel, boolean acceptsPlainWrites) {
+  private HttpConnection(
+      ConnectionRegistry registry,
+      Channel channel,
+      HttpAuthorizer authorizer,
+      boolean acceptsPlainWrites) {
     super(registry, channel);
+    this.authorizer = authorizer;
     router = new HttpRouter(queue, registry.getLimits().getMaxReplyBytes(), acceptsPlainWrites);
   }
 
   public static void initializeChannel(
-      ConnectionRegistry registry, Channel channel, boolean acceptsPlainWrites) {
-    var connection = new HttpConnection(registry, channel, acceptsPlainWrites);
+      ConnectionRegistry registry,
+      Channel channel,
+      HttpAuthorizer authorizer,
+      boolean acceptsPlainWrites) {
+    var connection = new HttpConnection(registry, channel, authorizer, acceptsPlainWrites);
     channel
         .pipeline()
         .addLast(
@@ -169,7 +178,7 @@ public final class HttpConnection extends GatewayConnection {
 
   private void startRequest(HttpRequest request) {
     currentRequest = request;
-    HttpAuthorizer.authorizeRequest(request, registry.getAccessPolicy());
+    authorizer.authorizeRequest(request);
     authenticated = true;
     checkBodySize(request, HttpUtil.getContentLength(request, 0L));
     if (request.headers().contains(HttpHeaderNames.CONTENT_ENCODING)

@@ -3,6 +3,7 @@ package dev.fencecache.gateway.resp;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.gateway.connection.ConnectionRegistry;
 import dev.fencecache.gateway.connection.GatewayConnection;
+import dev.fencecache.transport.AccessPolicy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -26,15 +27,23 @@ public final class RespConnection extends GatewayConnection {
   private RespParser parser = new RespParser();
   private ByteBuf input = Unpooled.EMPTY_BUFFER;
 
-  private RespConnection(ConnectionRegistry registry, Channel channel, RedisWriteMode mode) {
+  private RespConnection(
+      ConnectionRegistry registry,
+      Channel channel,
+      AccessPolicy accessPolicy,
+      RedisWriteMode mode) {
     super(registry, channel);
     writer = new RespWriter(channel.alloc(), this::writeMessage);
-    dispatcher = new RespDispatcher(registry, mode, queue, writer, this::closeAfterReplies);
+    dispatcher =
+        new RespDispatcher(registry, accessPolicy, mode, queue, writer, this::closeAfterReplies);
   }
 
   public static void initializeChannel(
-      ConnectionRegistry registry, Channel channel, RedisWriteMode mode) {
-    channel.pipeline().addLast(new RespConnection(registry, channel, mode));
+      ConnectionRegistry registry,
+      Channel channel,
+      AccessPolicy accessPolicy,
+      RedisWriteMode mode) {
+    channel.pipeline().addLast(new RespConnection(registry, channel, accessPolicy, mode));
   }
 
   @Override

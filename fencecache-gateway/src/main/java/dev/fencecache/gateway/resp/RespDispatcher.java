@@ -11,6 +11,7 @@ import dev.fencecache.gateway.command.ErrorReply;
 import dev.fencecache.gateway.command.PermitCommand;
 import dev.fencecache.gateway.command.ReadCommand;
 import dev.fencecache.gateway.connection.ConnectionRegistry;
+import dev.fencecache.transport.AccessPolicy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ final class RespDispatcher {
 
   RespDispatcher(
       ConnectionRegistry registry,
+      AccessPolicy accessPolicy,
       RedisWriteMode mode,
       CommandQueue queue,
       RespWriter writer,
@@ -35,8 +37,7 @@ final class RespDispatcher {
     this.queue = queue;
     this.writer = writer;
     this.quitHandler = quitHandler;
-    connection =
-        new ConnectionCommands(registry.getAccessPolicy(), registry.getAcceptedCount() + 1);
+    connection = new ConnectionCommands(accessPolicy, registry.getAcceptedCount() + 1);
     redisWrites = new RedisWriteCommands(mode, registry.getMetrics(), connection);
   }
 

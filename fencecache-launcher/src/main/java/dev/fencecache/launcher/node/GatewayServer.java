@@ -8,6 +8,7 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.gateway.EngineClient;
 import dev.fencecache.gateway.Gateway;
 import dev.fencecache.gateway.GatewaySettings;
+import dev.fencecache.gateway.Listener;
 import dev.fencecache.gateway.command.ClusterClient;
 import dev.fencecache.gateway.shared.GatewayIdentity;
 import dev.fencecache.gateway.shared.SharedSession;
@@ -16,6 +17,7 @@ import dev.fencecache.launcher.config.GatewayConfig;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.transport.TransportSettings;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ final class GatewayServer implements RoleServer {
   private final @Nullable SharedSession sharedSession;
   private final ClusterClient clusterClient;
   private final GatewaySettings settings;
+  private final List<Listener> listeners;
   private volatile @Nullable Gateway gateway;
   private boolean stopped;
 
@@ -63,14 +66,11 @@ final class GatewayServer implements RoleServer {
       sharedSession = null;
     }
     clusterClient = sharedSession == null ? local : new SharedSessionClient(local, sharedSession);
-    settings =
-        new GatewaySettings(
-            member.resolveBindAddress(requireNonNull(member.respPort())),
-            member.resolveBindAddress(requireNonNull(member.httpPort())),
-            config.findRedisWriteMode(member.id()),
-            transport.accessPolicy(),
-            transport.tls(),
-            config.toLimits());
+    settings = new GatewaySettings(config.findRedisWriteMode(member.id()), config.toLimits());
+    listeners =
+        List.of(
+            createListener(Listener.Protocol.RESP, requireNonNull(member.respPort()), transport),
+            createListener(Listener.Protocol.HTTP, requireNonNull(member.httpPort()), transport));
   }
 
   @Override
@@ -78,7 +78,9 @@ final class GatewayServer implements RoleServer {
     waitUntilReady();
     synchronized (this) {
       if (!stopped) {
-        gateway = new Gateway(environment.runtime(), clusterClient, settings);
+        var created = new Gateway(environment.runtime(), clusterClient, settings);
+        listeners.forEach(created::openListener);
+        gateway = created;
       }
     }
   }
@@ -86,6 +88,15 @@ final class GatewayServer implements RoleServer {
   @Override
   public boolean isReady() {
     return gateway != null && isClientReady();
+  }
+
+  private Listener createListener(
+      Listener.Protocol protocol, int port, TransportSettings transport) {
+    return new Listener(
+        protocol,
+        environment.member().resolveBindAddress(port),
+        transport.accessPolicy(),
+        transport.tls());
   }
 
   private boolean isClientReady() {

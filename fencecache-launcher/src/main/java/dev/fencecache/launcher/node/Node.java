@@ -12,8 +12,6 @@ import dev.fencecache.launcher.status.StatusPage;
 import dev.fencecache.server.admin.AdminServer;
 import dev.fencecache.server.admin.Json;
 import dev.fencecache.server.admin.NodeState;
-import dev.fencecache.server.admin.NodeStatus;
-import dev.fencecache.server.admin.PrometheusExporter;
 import dev.fencecache.server.admin.Route;
 import dev.fencecache.store.StoreCodec;
 import dev.fencecache.transport.NettyRuntime;
@@ -23,7 +21,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -115,7 +112,7 @@ final class Node implements AutoCloseable {
 
   private void registerGauges() {
     Metrics metrics = runtime.getMetrics();
-    metrics.registerGauge("ready", () -> getState() == NodeState.SERVING ? 1 : 0);
+
     if (deployment.config().tls()) {
       Instant expiry =
           PemReader.readCertificates(deployment.secrets().getCertificateFile(member.id()))
@@ -130,37 +127,14 @@ final class Node implements AutoCloseable {
   private List<Route> createRoutes() {
     var routes = new ArrayList<>(server.createRoutes());
     routes.addAll(StatusPage.createRoutes(monitor));
-    routes.add(
-        PrometheusExporter.createRoute(
-            runtime.getMetrics(),
-            "node",
-            member.id(),
-            "role",
-            MemberConfig.formatRole(member.role())));
-    routes.add(Route.ofGet("/livez", Route.Access.PUBLIC, () -> Route.Response.ofText(200, "ok")));
-    routes.add(Route.ofGet("/readyz", Route.Access.PUBLIC, this::reportReadiness));
-    routes.add(Route.ofGet("/status", Route.Access.MONITORING, this::reportStatus));
+    routes.addAll(
+        MonitoringRoutes.createRoutes(
+            member.toMember(), runtime.getMetrics(), startNanos, this::getState));
     routes.add(Route.ofGet("/directory-id", Route.Access.MONITORING, this::reportDirectoryId));
     if (deployment.config().faultInjection()) {
       routes.add(new Route("PUT", "/faults", Route.Access.ADMIN, this::replaceFaults));
     }
     return routes;
-  }
-
-  private Route.Response reportReadiness() {
-    NodeState currentState = getState();
-    return Route.Response.ofText(
-        currentState == NodeState.SERVING ? 200 : 503,
-        currentState.name().toLowerCase(Locale.ROOT));
-  }
-
-  private Route.Response reportStatus() {
-    return Route.Response.ofJson(
-        NodeStatus.capture(
-            member.toMember(),
-            getState(),
-            Duration.ofNanos(System.nanoTime() - startNanos),
-            runtime.getMetrics()));
   }
 
   private Route.Response reportDirectoryId() {

@@ -34,6 +34,10 @@ record NodeEnvironment(
    * Starts {@code drain} on the event loop, and waits a bounded time for its completion callback.
    */
   void waitUntilDrained(Consumer<Runnable> drain) {
+    waitUntilDrained(runtime, drain);
+  }
+
+  static void waitUntilDrained(NettyRuntime runtime, Consumer<Runnable> drain) {
     var drained = new CompletableFuture<Boolean>();
     runtime.execute(() -> drain.accept(() -> drained.complete(true)));
     drained.completeOnTimeout(false, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();

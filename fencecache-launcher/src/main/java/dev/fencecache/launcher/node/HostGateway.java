@@ -1,0 +1,187 @@
+package dev.fencecache.launcher.node;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.internal.ClientInternals;
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.runtime.CredentialDigest;
+import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.gateway.EngineClient;
+import dev.fencecache.gateway.Gateway;
+import dev.fencecache.gateway.GatewaySettings;
+import dev.fencecache.gateway.Listener;
+import dev.fencecache.launcher.config.HostGatewayConfig;
+import dev.fencecache.launcher.config.Secrets;
+import dev.fencecache.server.admin.AdminAuthorizer;
+import dev.fencecache.server.admin.AdminServer;
+import dev.fencecache.server.admin.NodeState;
+import dev.fencecache.transport.AccessPolicy;
+import dev.fencecache.transport.NettyRuntime;
+import dev.fencecache.transport.TlsContexts;
+import dev.fencecache.transport.TransportSettings;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A gateway that joins its cluster as a client, and serves the processes of its own host as one
+ * session. It has no member entry, and is in no roster.
+ *
+ * <p>It opens its listeners only once it holds the lock of its {@link SocketDirectory}. Its
+ * predecessor has then sent its last reply, so every later probe covers that process's session.
+ */
+public final class HostGateway implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HostGateway.class);
+
+  private final long startNanos = System.nanoTime();
+  private final HostGatewayConfig config;
+  private final String credential;
+  private final @Nullable TlsContexts serverTls;
+  private final @Nullable AdminAuthorizer adminAuthorizer;
+  private final @Nullable SocketDirectory sockets;
+  private final NettyRuntime runtime;
+  private volatile NodeState state = NodeState.STARTING;
+  private @Nullable FenceCacheClient client;
+  private @Nullable Gateway gateway;
+  private @Nullable AdminServer adminServer;
+
+  /** Reads the files that {@code config} names, and connects to nothing yet. */
+  public HostGateway(HostGatewayConfig config, String clientId) throws IOException {
+    this.config = config;
+    credential =
+        config.credentialFile() == null
+            ? AccessPolicy.ANONYMOUS
+            : readCredential(config.credentialFile());
+    HostGatewayConfig.TcpPorts ports = config.ports();
+    // A listener verifies no peer, so its own certificate can stand in for the authority.
+    serverTls =
+        ports.certificateFile() == null
+            ? null
+            : TlsContexts.loadForNode(
+                ports.certificateFile(), ports.certificateFile(), requireNonNull(ports.keyFile()));
+    adminAuthorizer = config.admin() == null ? null : createAuthorizer(config.admin());
+    TransportSettings transport =
+        TransportSettings.createDefault()
+            .withCredential(credential)
+            .withTls(config.caFile() == null ? null : TlsContexts.loadForClient(config.caFile()));
+    sockets = config.sockets() == null ? null : new SocketDirectory(config.sockets());
+    runtime = new NettyRuntime(clientId, transport);
+  }
+
+  public NettyRuntime getRuntime() {
+    return runtime;
+  }
+
+  /**
+   * Connects, warms up, waits for a predecessor to stop, and then listens. Until then callers are
+   * refused at once.
+   */
+  public void start() throws IOException {
+    Duration timeout = Duration.ofSeconds(config.startTimeoutSeconds());
+    FenceCacheClient connected =
+        ClientInternals.setRuntime(FenceCacheClient.builder().seeds(config.seeds()), runtime)
+            .nearCacheBytes(config.gateway().nearCacheMemory().byteCount())
+            .connectTimeout(timeout)
+            .build();
+    if (sockets != null) {
+      sockets.acquireLock(timeout);
+    }
+    startListeners(connected);
+  }
+
+  /** Fails the readiness check, answers the accepted requests, and releases the sockets. */
+  @Override
+  public synchronized void close() throws IOException {
+    state = NodeState.DRAINING;
+    if (gateway != null) {
+      NodeEnvironment.waitUntilDrained(runtime, gateway::drain);
+    }
+    if (client != null) {
+      client.close();
+    }
+    runtime.close();
+    if (adminServer != null) {
+      adminServer.close();
+    }
+    if (sockets != null) {
+      sockets.close();
+    }
+  }
+
+  private synchronized void startListeners(FenceCacheClient connected) throws IOException {
+    if (state != NodeState.STARTING) {
+      return;
+    }
+    client = connected;
+    if (config.admin() != null) {
+      startAdminServer(config.admin());
+    }
+    var created =
+        new Gateway(
+            runtime,
+            new EngineClient(
+                ClientInternals.getEngine(connected),
+                /* hostSession= */ config.gateway().sharedSession()),
+            new GatewaySettings(config.redisWriteMode(), config.gateway().toLimits()));
+    gateway = created;
+    // The cluster decides whether the credential may commit.
+    AccessPolicy tcpPolicy =
+        AccessPolicy.NONE.withGrant(credential, Permission.READ, Permission.COMMIT);
+    AccessPolicy socketPolicy =
+        tcpPolicy.withGrant(AccessPolicy.ANONYMOUS, Permission.READ, Permission.COMMIT);
+    for (Listener.Protocol protocol : Listener.Protocol.values()) {
+      Integer port =
+          protocol == Listener.Protocol.RESP
+              ? config.ports().respPort()
+              : config.ports().httpPort();
+      if (port != null) {
+        created.openListener(
+            new Listener(
+                protocol,
+                new InetSocketAddress(config.ports().host(), port),
+                tcpPolicy,
+                serverTls));
+      }
+      if (sockets != null) {
+        sockets.bindSocket(
+            protocol,
+            address -> created.openListener(new Listener(protocol, address, socketPolicy, null)));
+      }
+    }
+    state = NodeState.SERVING;
+    LOGGER.info("client_id={} is serving", runtime.getNodeId());
+  }
+
+  private void startAdminServer(HostGatewayConfig.AdminPort admin) {
+    var self = new Member(runtime.getNodeId(), Role.GATEWAY, admin.host(), admin.port());
+    adminServer =
+        new AdminServer(
+            new InetSocketAddress(admin.host(), admin.port()),
+            null,
+            requireNonNull(adminAuthorizer),
+            MonitoringRoutes.createRoutes(self, runtime.getMetrics(), startNanos, () -> state));
+  }
+
+  private static AdminAuthorizer createAuthorizer(HostGatewayConfig.AdminPort admin) {
+    String monitoringCredential =
+        admin.credentialFile() == null
+            ? UUID.randomUUID().toString()
+            : readCredential(admin.credentialFile());
+    return new AdminAuthorizer(
+        admin.credentialFile() != null || !HostGatewayConfig.isLoopback(admin.host()),
+        monitoringCredential,
+        CredentialDigest.computeDigest(monitoringCredential));
+  }
+
+  private static String readCredential(Path file) {
+    return new Secrets(file.toAbsolutePath().resolveSibling(""))
+        .readSecret(String.valueOf(file.getFileName()));
+  }
+}
