@@ -44,3 +44,14 @@ A purely stateless check returned to the old primary when its successor restarte
 ## Event triggers
 
 They blocked DDL and a partition's `TRUNCATE` on an unconfirmed server, but only after a superuser's installation, and never `COMMIT PREPARED`. They ran in every role's DDL and broke an ordinary role's restore. Without automatic confirmation, `manual` guards against mistakes only, so they went.
+
+## A round behind a waiting commit
+
+A commit held one shared lock from its last check until it ended, and a round took that lock exclusively to raise any table's versions. A commit that waited for a lost standby, beside a `TRUNCATE` of another table with `synchronous_commit = local`, thus failed every round and every read for 10 s.
+
+| Option | Result |
+|---|---|
+| Commit locally, and leave the wait to the barrier | SQL readers would see writes that a lossless failover loses. |
+| No lock; the origin recomputes a receipt's version after a raise | A condition could be checked under one offset and committed under another. |
+| A lock per table | It leaves a bulk write or an enum's change on the commit's own table. |
+| **That, and a round that waits 100 ms, invalidates, and raises later** | Chosen. A row of `bulk_write` keeps the table from being served in between, as it does before any raise. |

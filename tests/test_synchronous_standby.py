@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 import redis
-from harness import Cluster, Database, expect_failure, wait_until
+from harness import Cluster, Database, wait_until
 from harness.gateway import put_value
 from test_promotion import install_table, retry_command, retry_put, start_copy, wait_for_warning
 
@@ -108,12 +108,12 @@ def test_installation_without_synchronous_standby_stops_no_read(
         installation.result()
 
 
-@expect_failure("the round that raises a table's versions needs a lock that the waiting commit holds", is_race=True)
 def test_truncation_beside_waiting_commit_stops_no_read(
         database: Database, cluster: Cluster, start_standby: StandbyStarter) -> None:
-    database.run_sql(BRAND_SQL)
+    database.run_sql(BRAND_SQL + "; INSERT INTO brand VALUES (1, 'Acme')")
     cluster.run_command("postgres", "install", "--url", database.url, "--table", "brand")
     start_with_synchronous_standby(database, cluster, start_standby)
+    assert b"Acme" in retry_command(cluster, "GET", "brand:1")
     # The commit itself disconnects the standby, because the origin refuses new ones once replication stalls.
     (database.directory / "pg_hba.conf").write_text("host all all 127.0.0.1/32 trust\n")
     database.run_sql("SELECT pg_reload_conf()")
@@ -131,6 +131,7 @@ def test_truncation_beside_waiting_commit_stops_no_read(
             database.run_sql("SET synchronous_commit = local; TRUNCATE brand")
 
             assert can_probe(cluster)
+            assert retry_command(cluster, "GET", "brand:1") is None
         finally:
             set_standby_names(database, "")
 

@@ -4,9 +4,11 @@ import static dev.fencecache.postgres.TestOrigin.createTransaction;
 import static dev.fencecache.postgres.TestOrigin.createWrite;
 import static dev.fencecache.postgres.TestOrigin.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Lineage;
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.database.DatabaseState.Mode;
@@ -174,6 +176,23 @@ class SynchronousCommitIT extends PostgresFixture {
     assertThat(origin.commit(createWrite("__fencecache:gateways", "roster"))).isNotNull();
     assertThat(origin.readText("product:1")).contains("10");
     assertThat(commit).isNotDone();
+  }
+
+  @Test
+  void invalidatesChangedTableAtOnceAndRaisesItsVersionsAfterWaitingCommit() throws SQLException {
+    CompletableFuture<Receipt> commit = startCommitWithoutStandby();
+    waitForNewWaiter(commit, 0);
+    LogPosition start = origin.probe();
+
+    runSql("SET synchronous_commit = local; SELECT fencecache.record_bulk_write('{product:}')");
+
+    assertThat(origin.listInvalidations(start)).contains("product:*");
+    LogPosition deferred = origin.probe();
+    assertThatThrownBy(() -> origin.read("product:2")).hasMessageContaining("UNAVAILABLE");
+    standby.changeSetting("primary_conninfo", primaryConninfo);
+    long committedVersion = commit.join().versions()[0];
+    assertThat(origin.listInvalidations(deferred)).contains("product:*");
+    assertThat(origin.read("product:1").version()).isGreaterThan(committedVersion);
   }
 
   @Test

@@ -101,7 +101,7 @@ BEGIN
   GET DIAGNOSTICS changed_row_count = ROW_COUNT;
   -- A row that has returned without a recorded write is served once a round has raised the offset,
   -- and must then keep its summary. No offset can rise between this lock and the commit.
-  PERFORM pg_advisory_xact_lock_shared('fencecache.cached_table'::regclass::integer, 0);
+  PERFORM fencecache.pin_version_offsets(ARRAY[cached.key_prefix]);
   IF cached.version_offset <> (SELECT version_offset FROM fencecache.cached_table
                                 WHERE key_prefix = cached.key_prefix) THEN
     RAISE serialization_failure;

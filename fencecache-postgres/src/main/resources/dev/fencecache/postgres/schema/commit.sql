@@ -449,8 +449,8 @@ BEGIN
   IF known_definition_id <> (SELECT definition_id FROM fencecache.installation) THEN
     RAISE serialization_failure USING MESSAGE = 'the set of cached tables has changed';
   END IF;
-  -- The offsets cannot rise between this lock and the commit.
-  PERFORM pg_advisory_xact_lock_shared('fencecache.cached_table'::regclass::integer, 0);
+  -- Their offsets cannot rise between this lock and the commit.
+  PERFORM fencecache.pin_version_offsets(key_prefixes);
   -- With one snapshot, only a row lock detects a later update. A checkpoint must be detected because it
   -- lets the cleanup delete the row of key_lock on which a write would have conflicted.
   IF current_setting('transaction_isolation') <> 'read committed' THEN

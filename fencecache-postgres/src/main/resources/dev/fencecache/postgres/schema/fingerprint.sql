@@ -314,11 +314,33 @@ RETURNS void LANGUAGE sql AS $$
    WHERE key_prefix = prefix AND writer_ids IS NOT NULL
 $$;
 
+-- Keeps the prefixes' version offsets from rising until this transaction ends. The lock with the key 0
+-- covers every prefix.
+CREATE OR REPLACE FUNCTION fencecache.pin_version_offsets(key_prefixes text[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared('fencecache.cached_table'::regclass::integer, lock_key)
+     FROM (SELECT 0 UNION ALL SELECT hashtext(unnest(key_prefixes))) keys (lock_key);
+END $$;
+
+-- Returns false if a transaction still pins the offset, as a commit does while it waits for a standby.
+CREATE OR REPLACE FUNCTION fencecache.try_lock_version_offset(prefix text, may_wait boolean) RETURNS boolean
+LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
+BEGIN
+  PERFORM pg_advisory_xact_lock('fencecache.cached_table'::regclass::integer, hashtext(prefix)) WHERE may_wait;
+  RETURN pg_try_advisory_xact_lock('fencecache.cached_table'::regclass::integer, hashtext(prefix));
+EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+  RETURN false;
+END $$;
+
 -- Stores the new fingerprints, and raises the versions of the key prefixes whose values may have
 -- changed without outbox rows. The caller holds the log's lock, and takes its snapshot afterwards.
+-- A prefix with a pinned offset is returned at once, and again when its versions have risen. In between,
+-- its row of bulk_write with deferral_id keeps it from being served.
 CREATE OR REPLACE FUNCTION fencecache.record_changes() RETURNS TABLE (prefix text, cause text)
 LANGUAGE plpgsql AS $$
 DECLARE
+  deferral_id CONSTANT xid8 := '0';
+  is_deferred boolean;
   old_facts text[];
   new_facts text[];
   has_renumbered_write boolean;
@@ -353,20 +375,27 @@ BEGIN
         CASE WHEN fencecache.find_problem(old_facts) IS NOT NULL THEN new_facts
              ELSE ARRAY(SELECT fencecache.list_rewritten_facts(old_facts, new_facts)) END);
     END IF;
-    DELETE FROM fencecache.bulk_write WHERE key_prefix = prefix;
+    DELETE FROM fencecache.bulk_write WHERE key_prefix = prefix AND transaction_id <> deferral_id;
     cause := coalesce(cause, CASE WHEN FOUND THEN 'a transaction whose rows were not all recorded' END);
+    is_deferred := EXISTS (SELECT FROM fencecache.bulk_write WHERE key_prefix = prefix AND transaction_id = deferral_id);
+    UPDATE fencecache.cached_table SET fingerprint = new_facts, fingerprint_id = DEFAULT
+     WHERE key_prefix = prefix AND fingerprint <> new_facts;
     -- Nothing has been served since an earlier problem was recorded.
-    IF cause IS NULL OR fencecache.find_problem(old_facts) || fencecache.find_problem(new_facts) <> '' THEN
-      UPDATE fencecache.cached_table SET fingerprint = new_facts, fingerprint_id = DEFAULT
-       WHERE key_prefix = prefix AND fingerprint <> new_facts;
+    CONTINUE WHEN (cause IS NULL AND NOT is_deferred)
+               OR fencecache.find_problem(old_facts) || fencecache.find_problem(new_facts) <> '';
+    -- Each API commit that used the old offset is in the caller's snapshot, or will abort.
+    IF NOT fencecache.try_lock_version_offset(prefix, may_wait => NOT is_deferred) THEN
+      INSERT INTO fencecache.bulk_write VALUES (deferral_id, prefix) ON CONFLICT DO NOTHING;
+      IF cause IS NOT NULL THEN
+        RETURN NEXT;
+      END IF;
       CONTINUE;
     END IF;
-    -- Each API commit that used the old offset is in the caller's snapshot, or will abort.
-    PERFORM pg_advisory_xact_lock('fencecache.cached_table'::regclass::integer, 0);
+    DELETE FROM fencecache.bulk_write WHERE key_prefix = prefix AND transaction_id = deferral_id;
+    cause := coalesce(cause, 'the end of a commit that was running during the previous change');
     -- The new offset puts every version of the prefix above every earlier one.
     UPDATE fencecache.cached_table t
-       SET fingerprint = new_facts, fingerprint_id = DEFAULT,
-           sweep_after_key = '', fork_numbers = '{}', fork_offsets = '{}',
+       SET fingerprint_id = DEFAULT, sweep_after_key = '', fork_numbers = '{}', fork_offsets = '{}',
            version_offset = fencecache.compute_version(t, nextval('fencecache.write_number'))
      WHERE key_prefix = prefix;
     RETURN NEXT;
