@@ -68,6 +68,12 @@ public record GatewayConfig(
         modes, maxConnectionCount, bufferMemory, nearCacheMemory, sharedSession);
   }
 
+  /** Returns these settings for a gateway that serves its own host. */
+  public GatewayConfig forHost(ByteSize hostNearCacheMemory) {
+    return new GatewayConfig(
+        Map.of(), maxConnectionCount, bufferMemory, hostNearCacheMemory, /* sharedSession= */ true);
+  }
+
   public RedisWriteMode findRedisWriteMode(String nodeId) {
     return redisWriteModes.getOrDefault(nodeId, RedisWriteMode.REJECT);
   }

@@ -13,6 +13,7 @@ import dev.fencecache.workload.report.RunReport;
 import dev.fencecache.workload.report.TextReport;
 import dev.fencecache.workload.run.LocalRun;
 import dev.fencecache.workload.scenario.RandomFaultWorkload;
+import dev.fencecache.workload.system.ClientInterface;
 import dev.fencecache.workload.system.SystemKind;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -83,7 +84,12 @@ final class RandomFaultsCommand implements Callable<Integer> {
     output.println("Seed " + seed + ": " + workloadFile);
     var options =
         new RunOptions(
-            document, Overrides.NONE, SystemKind.FENCECACHE, DatabaseKind.BUILTIN, Map.of());
+            document,
+            Overrides.NONE,
+            SystemKind.FENCECACHE,
+            ClientInterface.JAVA,
+            DatabaseKind.BUILTIN,
+            Map.of());
     RunReport report = LocalRun.runWorkload(options, seedDirectory, output);
     TextReport.printReport(report, seedDirectory, output);
     boolean recovered = RandomFaultWorkload.hasRecovered(report);

@@ -4,6 +4,7 @@ import dev.fencecache.workload.format.Overrides;
 import dev.fencecache.workload.format.WorkloadParser;
 import dev.fencecache.workload.plan.DatabaseKind;
 import dev.fencecache.workload.plan.RunOptions;
+import dev.fencecache.workload.system.ClientInterface;
 import dev.fencecache.workload.system.SystemKind;
 import java.nio.file.Path;
 import java.util.List;
@@ -70,6 +71,13 @@ final class WorkloadOptions {
   private SystemKind system = SystemKind.FENCECACHE;
 
   @Option(
+      names = "--interface",
+      paramLabel = "NAME",
+      description =
+          "How clients call the cache: ${COMPLETION-CANDIDATES}. The last two use blocking workers.")
+  private ClientInterface clientInterface = ClientInterface.JAVA;
+
+  @Option(
       names = "--database",
       paramLabel = "NAME",
       description = "The database: ${COMPLETION-CANDIDATES}.")
@@ -80,6 +88,7 @@ final class WorkloadOptions {
         WorkloadParser.readDocument(workloadFile),
         new Overrides(scale, readScale, seed, cacheCount, clientCount, phases),
         system,
+        clientInterface,
         database,
         Objects.requireNonNullElse(clusterSettings, Map.of()));
   }

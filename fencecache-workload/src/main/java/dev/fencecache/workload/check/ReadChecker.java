@@ -78,7 +78,7 @@ final class ReadChecker {
         commit.index == 0
             ? commits.findVersion(historyIndex, answer.version()) != null
             : commit.historyIndex == historyIndex && commit.version != answer.version();
-    if (versionMismatch) {
+    if (versionMismatch && answer.version() != LogRecord.UNREPORTED_VERSION) {
       return reportViolation(
           Promise.P1, read, answer, 0, () -> "its bytes are those of another version");
     }

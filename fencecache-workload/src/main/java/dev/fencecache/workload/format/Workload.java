@@ -20,7 +20,11 @@ public record Workload(
   /** The time after a fault in which a restart and an election can leave no primary. */
   private static final long ELECTION_MICROS = 5_000_000;
 
-  /** Process counts and budgets. */
+  /**
+   * Process counts and budgets.
+   *
+   * @param requestsPerWorker the requests after which a blocking worker is replaced, or 0 for never
+   */
   public record Topology(
       int replicaCount,
       int cacheCount,
@@ -30,10 +34,30 @@ public record Workload(
       double replicaReadsPerSecond,
       double cacheMemoryRatio,
       int zoneCount,
-      int clientsPerHost) {
+      int clientsPerHost,
+      int workersPerHost,
+      int requestsPerWorker) {
+    static final int DEFAULT_WORKERS_PER_HOST = 32;
+
+    public int findHost(int clientIndex) {
+      return clientIndex / clientsPerHost;
+    }
+
+    /** Returns the number of client processes on a host. The last host can have fewer. */
+    public int countClients(int hostIndex) {
+      return Math.min(clientsPerHost, clientCount - hostIndex * clientsPerHost);
+    }
+
+    /** Returns a client process's share of its host's blocking workers, at least one. */
+    public int countWorkers(int clientIndex) {
+      int hostClientCount = countClients(findHost(clientIndex));
+      return Math.max(
+          1, Math.ceilDiv(workersPerHost - clientIndex % clientsPerHost, hostClientCount));
+    }
+
     /** Returns the zone of the process at {@code index} among those of {@code role}. */
     public int findZone(TargetRole role, int index) {
-      return (role == TargetRole.CLIENT ? index / clientsPerHost : index) % zoneCount;
+      return (role == TargetRole.CLIENT ? findHost(index) : index) % zoneCount;
     }
 
     /** Returns the number of sessions in the client process {@code clientIndex}. */

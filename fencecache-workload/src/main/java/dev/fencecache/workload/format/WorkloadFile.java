@@ -53,7 +53,9 @@ record WorkloadFile(
       double replicaReadsPerS,
       double cacheMemoryRatio,
       @Nullable Integer zoneCount,
-      @Nullable Integer clientsPerHost) {
+      @Nullable Integer clientsPerHost,
+      @Nullable Integer workersPerHost,
+      @Nullable Integer requestsPerWorker) {
     TopologyFields {
       checkRange("replica_count", replicaCount, 0, MAX_PROCESS_COUNT);
       checkRange("cache_count", cacheCount, 1, MAX_PROCESS_COUNT);
@@ -64,6 +66,8 @@ record WorkloadFile(
       checkPositive("cache_memory_ratio", cacheMemoryRatio, 1_000_000);
       checkRange("zone_count", zoneCount, 1, MAX_PROCESS_COUNT);
       checkRange("clients_per_host", clientsPerHost, 1, MAX_PROCESS_COUNT);
+      checkRange("workers_per_host", workersPerHost, 1, MAX_PROCESS_COUNT);
+      checkRange("requests_per_worker", requestsPerWorker, 1, MAX_COUNT);
     }
   }
 

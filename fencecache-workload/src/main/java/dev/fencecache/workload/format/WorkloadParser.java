@@ -113,7 +113,9 @@ public final class WorkloadParser {
         fields.replicaReadsPerS() * scale,
         fields.cacheMemoryRatio(),
         requireNonNullElse(fields.zoneCount(), 1),
-        requireNonNullElse(fields.clientsPerHost(), 1));
+        requireNonNullElse(fields.clientsPerHost(), 1),
+        requireNonNullElse(fields.workersPerHost(), Topology.DEFAULT_WORKERS_PER_HOST),
+        requireNonNullElse(fields.requestsPerWorker(), 0));
   }
 
   private Keyspace parseKeyspace(KeyspaceFields fields) {

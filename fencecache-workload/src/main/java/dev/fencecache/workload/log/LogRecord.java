@@ -13,6 +13,9 @@ public sealed interface LogRecord {
   /** The version of an absent answer, and of a write whose version is unknown. */
   long NO_VERSION = 0;
 
+  /** The version of an answer whose protocol reports none. */
+  long UNREPORTED_VERSION = Long.MAX_VALUE;
+
   /** The {@code sessionIndex} of a write in plain SQL and of a read of the final state. */
   int NO_SESSION = -1;
 

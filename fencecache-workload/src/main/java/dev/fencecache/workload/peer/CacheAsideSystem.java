@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,11 +42,13 @@ public final class CacheAsideSystem implements SystemUnderTest {
   private static final long CONNECTION_OVERHEAD_BYTES = 64 << 10;
 
   private final SystemKind kind;
+  private final boolean blockingWorkers;
   private final List<ManagedProcess> servers = new ArrayList<>();
   private @Nullable PortReservation ports;
 
-  public CacheAsideSystem(SystemKind kind) {
+  public CacheAsideSystem(SystemKind kind, boolean blockingWorkers) {
     this.kind = kind;
+    this.blockingWorkers = blockingWorkers;
   }
 
   @Override
@@ -126,7 +129,7 @@ public final class CacheAsideSystem implements SystemUnderTest {
     long memoryBytes =
         memory.serverBytes()
             + SERVER_OVERHEAD_BYTES
-            + CONNECTION_OVERHEAD_BYTES * workload.topology().clientCount();
+            + CONNECTION_OVERHEAD_BYTES * countConnections(workload.topology());
     ProcessBuilder command =
         switch (kind) {
           case ECHO -> EchoServer.createCommand(workload, deployment, address);
@@ -165,11 +168,13 @@ public final class CacheAsideSystem implements SystemUnderTest {
           case VALKEY_LETTUCE, VALKEY_TRACKING -> new LettuceServers(environment, members);
           case MEMCACHED_LEASES ->
               new PipelinedServers(runtime, members, new MemcachedLeaseProtocol(), null);
-          case VALKEY_TTL ->
-              new PipelinedServers(
-                  runtime, members, new ValkeyProtocol(Duration.ofSeconds(4)), null);
-          default ->
-              new PipelinedServers(runtime, members, new ValkeyProtocol(Duration.ofHours(1)), null);
+          default -> {
+            Duration timeToLive =
+                kind == SystemKind.VALKEY_TTL ? Duration.ofSeconds(4) : Duration.ofHours(1);
+            yield blockingWorkers
+                ? new BlockingValkeyServers(environment, members, timeToLive)
+                : new PipelinedServers(runtime, members, new ValkeyProtocol(timeToLive), null);
+          }
         };
     return new CacheAsideClient(
         runtime,
@@ -185,5 +190,12 @@ public final class CacheAsideSystem implements SystemUnderTest {
     if (ports != null) {
       ports.close();
     }
+  }
+
+  /** Blocking workers are two pools, for reads and for writes. */
+  private int countConnections(Workload.Topology topology) {
+    return blockingWorkers
+        ? 2 * IntStream.range(0, topology.clientCount()).map(topology::countWorkers).sum()
+        : topology.clientCount();
   }
 }

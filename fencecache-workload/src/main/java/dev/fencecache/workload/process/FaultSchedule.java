@@ -13,7 +13,6 @@ import dev.fencecache.workload.traffic.Handover;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
@@ -98,7 +97,7 @@ public final class FaultSchedule {
     }
     clock.sleepUntil(Math.max(fault.startMicros(), clock.readMicros() + agreementMicros));
     if (fault.kind() == Fault.Kind.PROMOTE) {
-      findLocal(targetIds)
+      findLocal(fault, targetIds)
           .forEach(
               supervisor -> endedHistories.addAll(supervisor.getProcess().promoteReplica(clock)));
       return;
@@ -106,10 +105,11 @@ public final class FaultSchedule {
     // The throttle limits the pipeline as a whole, so it applies to the origins that feed it.
     List<ProcessSupervisor> targets =
         findLocal(
+            fault,
             fault.kind() == Fault.Kind.INVALIDATION_THROTTLE
                 ? resolver.listOrigins().stream().map(MemberConfig::id).toList()
                 : targetIds);
-    List<ProcessSupervisor> peers = findLocal(fault.oneWay() ? List.of() : peerIds);
+    List<ProcessSupervisor> peers = findLocal(fault, fault.oneWay() ? List.of() : peerIds);
     var targetEffect = new Effect(faultIndex, fault, peerIds);
     var peerEffect = new Effect(faultIndex, fault, targetIds);
     long latestMicros = Math.max(fault.endMicros(), clock.readMicros() + MAX_LATENESS_MICROS);
@@ -156,7 +156,9 @@ public final class FaultSchedule {
     return ids;
   }
 
-  private List<ProcessSupervisor> findLocal(List<String> ids) {
-    return ids.stream().map(supervisors::get).filter(Objects::nonNull).toList();
+  private List<ProcessSupervisor> findLocal(Fault fault, List<String> ids) {
+    return supervisors.values().stream()
+        .filter(supervisor -> supervisor.getProcess().isTarget(fault.kind(), ids))
+        .toList();
   }
 }

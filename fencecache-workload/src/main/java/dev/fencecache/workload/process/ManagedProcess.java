@@ -1,7 +1,10 @@
 package dev.fencecache.workload.process;
 
+import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.runtime.InjectedFaults;
+import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.server.admin.NodeStatus;
+import dev.fencecache.workload.format.Fault;
 import dev.fencecache.workload.log.FaultLog.EndedHistory;
 import dev.fencecache.workload.log.RunClock;
 import dev.fencecache.workload.traffic.Handover;
@@ -16,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface ManagedProcess extends AutoCloseable {
   String CLIENT_ROLE = "client";
+  String GATEWAY_ROLE = MemberConfig.formatRole(Role.GATEWAY);
 
   /** Cumulative figures of one process. Metrics whose name ends in {@code _total} are counters. */
   record Sample(long pid, long cpuNanos, long residentBytes, Map<String, Double> metrics) {
@@ -28,6 +32,11 @@ public interface ManagedProcess extends AutoCloseable {
 
   /** Returns a role of cluster.json, or {@link #CLIENT_ROLE}. */
   String getRole();
+
+  /** Returns whether a fault of {@code kind} on {@code targetIds} affects this process. */
+  default boolean isTarget(Fault.Kind kind, List<String> targetIds) {
+    return targetIds.contains(getId());
+  }
 
   /** Returns whether the process is running or paused. */
   boolean isAlive();

@@ -33,6 +33,10 @@ public record TargetResolver(
     return ManagedProcess.CLIENT_ROLE + "-" + (clientIndex + 1);
   }
 
+  public static String formatGatewayId(int hostIndex) {
+    return "host-" + (hostIndex + 1) + "-gateway";
+  }
+
   /** Returns the zone of every process, by its id. */
   public Map<String, Integer> mapZones() {
     var zonesById = new HashMap<String, Integer>();
@@ -41,6 +45,11 @@ public record TargetResolver(
       for (int index = 0; index < ids.size(); index++) {
         zonesById.put(ids.get(index), workload.topology().findZone(role, index));
       }
+    }
+    for (int index = 0; index < workload.topology().clientCount(); index++) {
+      zonesById.put(
+          formatGatewayId(workload.topology().findHost(index)),
+          workload.topology().findZone(TargetRole.CLIENT, index));
     }
     return zonesById;
   }

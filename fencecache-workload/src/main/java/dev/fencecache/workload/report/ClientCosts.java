@@ -5,6 +5,7 @@ import dev.fencecache.workload.monitor.MachineCounters;
 import dev.fencecache.workload.monitor.ResourceStatistics;
 import dev.fencecache.workload.monitor.ThreadCounters;
 import dev.fencecache.workload.process.ManagedProcess;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -36,13 +37,15 @@ public record ClientCosts(
     double libraryNanos =
         Math.max(0, processNanos - generatorNanos - compilerNanos - collectorNanos);
     // The client also counts each key that a view references.
+    var reader = new HashMap<>(client);
+    reader.putAll(resources.counters().getGroup(ManagedProcess.GATEWAY_ROLE));
     double keyCount =
-        client.entrySet().stream()
+        reader.entrySet().stream()
             .filter(entry -> entry.getKey().startsWith("reads_total{"))
             .mapToDouble(Map.Entry::getValue)
             .sum();
     return new ClientCosts(
-        client.getOrDefault("reads_total{result=near_hit}", 0.0) / Math.max(1, keyCount),
+        reader.getOrDefault("reads_total{result=near_hit}", 0.0) / Math.max(1, keyCount),
         machine.get(MachineCounters.PACKETS),
         machine.get(MachineCounters.BYTES),
         client.getOrDefault(ThreadCounters.WAKE_UPS, 0.0) * perKey,

@@ -88,7 +88,7 @@ public record RunReport(
             warnings);
     return new RunReport(
         workload.name(),
-        plan.options().system().toString(),
+        plan.options().formatSystem(),
         plan.options().database().toString(),
         workload.seed(),
         workload.scale(),

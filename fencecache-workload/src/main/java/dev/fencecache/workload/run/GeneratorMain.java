@@ -1,13 +1,9 @@
 package dev.fencecache.workload.run;
 
-import dev.fencecache.core.cluster.Member;
-import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.ClusterDirectory;
 import dev.fencecache.launcher.config.Deployment;
-import dev.fencecache.server.admin.NodeState;
-import dev.fencecache.server.admin.NodeStatus;
 import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.generator.LoadGenerator;
@@ -16,13 +12,11 @@ import dev.fencecache.workload.generator.TransactionWriter;
 import dev.fencecache.workload.log.RunClock;
 import dev.fencecache.workload.log.SharedRing;
 import dev.fencecache.workload.plan.RunPlan;
-import dev.fencecache.workload.process.ManagedProcess;
 import dev.fencecache.workload.process.TargetResolver;
 import dev.fencecache.workload.system.ClientEnvironment;
 import dev.fencecache.workload.traffic.Handover;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -129,16 +123,7 @@ public final class GeneratorMain {
             .name("runner-input-handover")
             .start(() -> generator.join().addHandover(handover));
       }
-      case GeneratorProtocol.SAMPLE -> {
-        // A sample has only the process's figures, so the member's role and address are arbitrary.
-        var member = new Member(runtime.getNodeId(), Role.GATEWAY, "", 0);
-        NodeStatus status =
-            NodeStatus.capture(member, NodeState.SERVING, Duration.ZERO, runtime.getMetrics());
-        GeneratorProtocol.writeLine(
-            System.out,
-            GeneratorProtocol.SAMPLE,
-            GeneratorProtocol.formatJson(ManagedProcess.Sample.fromStatus(status)));
-      }
+      case GeneratorProtocol.SAMPLE -> GeneratorProtocol.writeSample(runtime);
       default -> throw new IllegalArgumentException("unknown keyword=" + keyword);
     }
   }

@@ -1,11 +1,18 @@
 package dev.fencecache.workload.run;
 
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
 import dev.fencecache.server.admin.Json;
+import dev.fencecache.server.admin.NodeState;
+import dev.fencecache.server.admin.NodeStatus;
+import dev.fencecache.transport.NettyRuntime;
+import dev.fencecache.workload.process.ManagedProcess;
 import java.io.BufferedReader;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.function.BiConsumer;
 
 /**
@@ -40,6 +47,15 @@ final class GeneratorProtocol {
   static void writeLine(PrintStream output, String keyword, String argument) {
     output.println(keyword + " " + argument);
     output.flush();
+  }
+
+  /** Replies to {@link #SAMPLE}. */
+  static void writeSample(NettyRuntime runtime) {
+    // A sample has only the process's figures, so the member's role and address are arbitrary.
+    var member = new Member(runtime.getNodeId(), Role.GATEWAY, "", 0);
+    NodeStatus status =
+        NodeStatus.capture(member, NodeState.SERVING, Duration.ZERO, runtime.getMetrics());
+    writeLine(System.out, SAMPLE, formatJson(ManagedProcess.Sample.fromStatus(status)));
   }
 
   /** Passes each keyword and argument to {@code handler} until the input ends. */

@@ -19,6 +19,7 @@ import dev.fencecache.workload.log.RunClock;
 import dev.fencecache.workload.log.RunLogs;
 import dev.fencecache.workload.plan.DatabaseKind;
 import dev.fencecache.workload.plan.RunPlan;
+import dev.fencecache.workload.process.ManagedProcess;
 import dev.fencecache.workload.traffic.Table;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,7 @@ final class LoadGroup implements AutoCloseable {
 
   private final RunPlan plan;
   private final Workload workload;
+  private final Deployment deployment;
   private final Membership membership;
   private final List<Integer> clientIndexes;
   private final RunLogs logs;
@@ -46,11 +49,13 @@ final class LoadGroup implements AutoCloseable {
   private final DatabaseClient database;
   private final LogFileWriter auditLog;
   private final List<GeneratorProcess> generators = new ArrayList<>();
+  private final List<ManagedProcess> gateways = new ArrayList<>();
   private @Nullable OutboxAudit audit;
 
   LoadGroup(RunPlan plan, Deployment deployment, List<Integer> clientIndexes, RunLogs logs)
       throws IOException {
     this.plan = plan;
+    this.deployment = deployment;
     this.workload = plan.options().parseWorkload();
     this.membership = deployment.config().toMembership();
     this.clientIndexes = clientIndexes;
@@ -61,13 +66,19 @@ final class LoadGroup implements AutoCloseable {
     this.database = new DatabaseClient(runtime, membership);
   }
 
-  /** Starts the client processes, and returns them once all are connected. */
-  List<GeneratorProcess> startGenerators(ClusterDirectory directory) throws IOException {
+  /** Starts the clients and their hosts' gateways, and returns them once all are connected. */
+  List<ManagedProcess> startGenerators(ClusterDirectory directory) throws IOException {
+    if (plan.options().usesGateways()) {
+      for (int hostIndex :
+          clientIndexes.stream().map(workload.topology()::findHost).distinct().toList()) {
+        gateways.add(new GatewayProcess(plan, deployment, directory, hostIndex));
+      }
+    }
     for (int clientIndex : clientIndexes) {
       generators.add(new GeneratorProcess(directory, clientIndex, plan.memory(), logs));
     }
     generators.forEach(generator -> generator.waitUntilReady(START_TIMEOUT));
-    return generators;
+    return Stream.concat(generators.stream(), gateways.stream()).toList();
   }
 
   void startLoad(RunClock clock) {
@@ -147,6 +158,7 @@ final class LoadGroup implements AutoCloseable {
   @Override
   public void close() throws IOException {
     closeGenerators();
+    gateways.forEach(ManagedProcess::close);
     runtime.close();
     auditLog.close();
   }

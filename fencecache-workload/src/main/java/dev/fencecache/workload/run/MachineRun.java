@@ -144,7 +144,9 @@ public final class MachineRun implements AutoCloseable {
       try (var barrier = new StartBarrier(deployment, workload, startTime)) {
         barrier.waitForNodes();
         generators = List.copyOf(load.startGenerators(directory));
-        start = waitForStart(barrier, generators);
+        start =
+            waitForStart(
+                barrier, generators.stream().filter(GeneratorProcess.class::isInstance).toList());
       }
       MachineSummary summary = runProcesses(generators, load, start);
       try (var barrier = new StartBarrier(deployment, workload, null)) {

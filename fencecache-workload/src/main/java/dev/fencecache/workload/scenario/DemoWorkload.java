@@ -3,6 +3,7 @@ package dev.fencecache.workload.scenario;
 import dev.fencecache.workload.format.Overrides;
 import dev.fencecache.workload.plan.DatabaseKind;
 import dev.fencecache.workload.plan.RunOptions;
+import dev.fencecache.workload.system.ClientInterface;
 import dev.fencecache.workload.system.SystemKind;
 import java.util.Map;
 
@@ -21,6 +22,7 @@ public final class DemoWorkload {
         Templates.readTemplate("demo.json"),
         overrides,
         SystemKind.FENCECACHE,
+        ClientInterface.JAVA,
         DatabaseKind.BUILTIN,
         Map.of());
   }

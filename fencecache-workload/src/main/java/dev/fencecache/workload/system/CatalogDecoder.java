@@ -2,7 +2,6 @@ package dev.fencecache.workload.system;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
-import dev.fencecache.client.ReadResult;
 import dev.fencecache.server.admin.Json;
 import dev.fencecache.workload.log.LogRecord;
 import dev.fencecache.workload.log.LogRecord.Row;
@@ -33,8 +32,14 @@ record CatalogDecoder(Catalog catalog) implements AnswerDecoder {
   }
 
   @Override
-  public void decodeAnswer(int id, ReadResult result, List<Row> rows) {
-    decodeValue(id, result.getValue(), rows);
+  public void decodeAnswer(
+      int id, @Nullable ByteBuffer value, long historyId, long version, List<Row> rows) {
+    byte[] bytes = null;
+    if (value != null) {
+      bytes = new byte[value.remaining()];
+      value.get(bytes);
+    }
+    decodeValue(id, bytes, rows);
   }
 
   void decodeValue(int id, byte @Nullable [] bytes, List<Row> rows) {

@@ -52,7 +52,7 @@ class WorkloadParserTest {
         .containsExactly("preload", "warmup", "backlog");
     assertThat(workload.seed()).isEqualTo(7);
     assertThat(workload.topology())
-        .isEqualTo(new Workload.Topology(6, 5, 3, 2000, 3000, 3000, 3, 1, 1));
+        .isEqualTo(new Workload.Topology(6, 5, 3, 2000, 3000, 3000, 3, 1, 1, 32, 0));
     assertThat(workload.keyspace().rowCount()).isEqualTo(300_000);
     Phase backlog = workload.phases().getLast();
     assertThat(backlog.streams())
