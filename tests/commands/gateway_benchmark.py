@@ -1,94 +1,220 @@
-"""Measures a local cluster's gateways with redis-benchmark. See docs/gateway.md.
+"""Compares a gateway with Valkey and with nginx's cache, each on the same three CPUs.
 
-Each gateway gets its own load on the same 100,000 keys of 1 KiB. Rates are sums over the gateways,
-and latencies are those of the slowest.
+64 connections read random keys of 1 KiB with a credential: "near" from 8,000 keys that fit the
+gateway's near cache of 16 MiB, and "remote" from 200,000. A gateway's CPU time includes its cache
+node's. The servers take turns, and the first round is a warm-up. It needs at least six CPUs.
 """
 
 import argparse
-import csv
+import os
+import re
+import statistics
 import subprocess
+import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass, replace
+from pathlib import Path
 
-from harness import open_temporary_cluster
+import redis
+from harness import FENCECACHE, Cluster, find_free_port, wait_until
 
-PUT = ["DB.PUT", "key:__rand_int__", "x" * 1024]
-GET = ["GET", "key:__rand_int__"]
-TIMEOUT_SECONDS = 120
+KEY_COUNTS = {"near": 8_000, "remote": 200_000}
+VALUE_BYTES = 1024
+BATCH_SIZE = 16
+CPUS = sorted(os.sched_getaffinity(0))
+SERVER_CPUS = CPUS[:3]
+LOAD_CPUS = CPUS[3:3 + min(8, (len(CPUS) - 3) * 2 // 3)]
+CLUSTER_CPUS = CPUS[3 + len(LOAD_CPUS):]
+
+
+@dataclass(frozen=True)
+class Server:
+    name: str
+    pids: list[int]
+    credential: str
+    resp_port: int | None = None
+    http_port: int | None = None
+    is_gateway: bool = False
+
+
+@dataclass(frozen=True)
+class Case:
+    name: str
+    is_http: bool
+    batch_size: int = 1
+    depth: int = 1
+    keys: str = "near"
+
+    def is_supported(self, server: Server) -> bool:
+        port = server.http_port if self.is_http else server.resp_port
+        has_peer = self.keys == "near" and not (self.is_http and self.batch_size > 1)
+        return port is not None and (server.is_gateway or has_peer)
+
+
+NEAR_CASES = [
+    Case("get", False), Case("pipeline", False, depth=BATCH_SIZE), Case("mget", False, BATCH_SIZE),
+    Case("http_get", True), Case("batch_get", True, BATCH_SIZE)]
+CASES = NEAR_CASES + [replace(case, keys="remote") for case in NEAR_CASES]
+
+
+def pin_command(cpus: list[int], *command: object) -> list[str]:
+    return ["taskset", "-c", ",".join(map(str, cpus)), *map(str, command)]
+
+
+def load_rows(server: Server, key_count: int, tls: bool) -> None:
+    assert server.resp_port is not None
+    with redis.Redis("127.0.0.1", server.resp_port, password=server.credential, ssl=tls, ssl_cert_reqs="none") as store:
+        for start in range(0, key_count, 1000):
+            store.mset({f"key:{index:012}": os.urandom(VALUE_BYTES) for index in range(start, start + 1000)})
 
 
 @contextmanager
-def start_cluster(gateway_count: int, shared_session: bool) -> Iterator[list[int]]:
-    """Yields the gateways' RESP ports."""
-    # redis-benchmark cannot draw permits.
-    modes = {f"gateway-{index + 1}": "commit" for index in range(gateway_count)}
-    settings = {"authentication": False, "gateway": {"shared_session": shared_session, "redis_write_modes": modes}}
-    with open_temporary_cluster() as cluster:
-        cluster.start_with_settings(settings, "--caches=2", "--replicas=2", f"--gateways={gateway_count}")
-        yield [node["resp_port"] for node in cluster.list_nodes("gateway")]
+def start_process(*command: object) -> Iterator[int]:
+    with subprocess.Popen(pin_command(SERVER_CPUS, *command), stdout=subprocess.DEVNULL) as process:
+        try:
+            yield process.pid
+        finally:
+            process.terminate()
 
 
 @contextmanager
-def start_loads(
-    ports: list[int], connection_count: int, depth: int, request_count: int, command: list[str]
-) -> Iterator[list[subprocess.Popen[str]]]:
-    options = f"--csv -r 100000 -c {connection_count} -P {depth} -n {request_count}".split()
-    loads = [
-        subprocess.Popen(
-            ["redis-benchmark", "-p", str(port), *options, *command],
-            stdout=subprocess.PIPE,
-            stderr=subprocess.PIPE,
-            text=True,
-        )
-        for port in ports
-    ]
+def start_gateway(name: str, cluster: Cluster, tls: bool) -> Iterator[Server]:
+    settings = {
+        "authentication": True, "tls": tls, "copy_count": 1, "cache_threads": 2, "cache_memory": "512MiB",
+        "gateway": {"near_cache_memory": "16MiB", "redis_write_modes": {"gateway-1": "commit"}}}
     try:
-        yield loads
+        cluster.start_with_settings(settings, "--caches=1", "--relays=1", "--replicas=0", "--gateways=1")
+        cluster.run_command("stop", "gateway-1")
+        subprocess.run(
+            pin_command(SERVER_CPUS, cluster.program, "start", "gateway-1", "--data-dir", cluster.directory),
+            check=True, capture_output=True)
+        node = cluster.list_nodes("gateway")[0]
+        pids = [node["pid"], cluster.list_nodes("cache")[0]["pid"]]
+        server = Server(name, pids, cluster.read_credential("commit"), node["resp_port"], node["http_port"], True)
+        load_rows(server, KEY_COUNTS["remote"], tls)
+        yield server
     finally:
-        for load in loads:
-            load.kill()
-            load.wait()
+        cluster.stop_nodes()
 
 
-def measure_load(
-    ports: list[int], connection_count: int, depth: int, request_count: int, command: list[str]
-) -> str:
-    rows: list[dict[str, str]] = []
-    with start_loads(ports, connection_count, depth, request_count, command) as loads:
-        for load in loads:
-            output, error_output = load.communicate(timeout=TIMEOUT_SECONDS)
-            if load.returncode != 0:
-                raise RuntimeError(f"redis-benchmark failed: {error_output}")
-            rows += csv.DictReader(output.splitlines())
-    rate = sum(float(row["rps"]) for row in rows)
-    p50, p99 = (max(float(row[f"{name}_latency_ms"]) for row in rows) for name in ("p50", "p99"))
-    return f"requests_per_s={rate:.0f} p50_ms={p50} p99_ms={p99}"
+@contextmanager
+def start_valkey(thread_count: int, secrets: Path, tls: bool) -> Iterator[Server]:
+    port, password = find_free_port(), os.urandom(16).hex()
+    port_options = [
+        "--port", 0, "--tls-port", port, "--tls-auth-clients", "no", "--tls-cert-file", secrets / "gateway-1.tls.pem",
+        "--tls-key-file", secrets / "gateway-1.tls.key"] if tls else ["--port", port]
+    with start_process(
+        "valkey-server", "--bind", "127.0.0.1", *port_options, "--save", "", "--requirepass", password,
+        "--io-threads", thread_count,
+    ) as pid:
+        wait_until(lambda: is_listening(port), f"Valkey listens on port={port}")
+        server = Server(f"valkey_{thread_count}_threads", [pid], password, resp_port=port)
+        load_rows(server, KEY_COUNTS["near"], tls)
+        yield server
 
 
-def measure_cluster(ports: list[int]) -> dict[str, str]:
-    measure_load(ports, 8, 16, 300_000 // len(ports), PUT)
-    measure_load(ports, 4, 1, 100_000, GET)
-    measure_load(ports, 50, 16, 3_000_000, GET)
-    results = {
-        "get": measure_load(ports, 50, 16, 3_000_000, GET),
-        "put": measure_load(ports[:1], 1, 1, 2000, PUT),
-    }
-    with start_loads(ports[:1], 4, 1, 1_000_000, PUT) as writers:
-        results["get_with_puts"] = measure_load(ports, 50, 16, 2_000_000, GET)
-        if writers[0].poll() is not None:
-            raise RuntimeError(f"the writer ended with exit_code={writers[0].returncode}")
-    return results
+@contextmanager
+def start_nginx(upstream: Server, directory: Path, secrets: Path, tls: bool) -> Iterator[Server]:
+    port = find_free_port()
+    certificate = f"ssl_certificate {secrets}/gateway-1.tls.pem; ssl_certificate_key {secrets}/gateway-1.tls.key;"
+    temporary_paths = " ".join(
+        f"{name}_temp_path {directory}/{name};" for name in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
+    (directory / "nginx.conf").write_text(f"""
+        daemon off; pid {directory}/nginx.pid; worker_processes {len(SERVER_CPUS)}; worker_rlimit_nofile 16384;
+        events {{}}
+        http {{
+          access_log off; keepalive_requests 100000000; open_file_cache max=10000 inactive=1h; {temporary_paths}
+          open_file_cache_valid 1h; proxy_cache_path {directory}/cache keys_zone=rows:16m inactive=1h;
+          server {{
+            listen 127.0.0.1:{port} reuseport {"ssl" * tls}; {certificate * tls} ssl_protocols TLSv1.3;
+            location / {{
+              proxy_pass http{"s" * tls}://127.0.0.1:{upstream.http_port}; proxy_ssl_protocols TLSv1.3;
+              proxy_cache rows; proxy_cache_valid 1h; proxy_ignore_headers Cache-Control;
+            }}
+          }}
+        }}""")
+    with start_process("nginx", "-e", "stderr", "-c", directory / "nginx.conf") as pid:
+        children = Path(f"/proc/{pid}/task/{pid}/children")
+        wait_until(lambda: len(children.read_text().split()) >= len(SERVER_CPUS), "nginx has its workers")
+        yield Server("nginx", list(map(int, children.read_text().split()))[:3], upstream.credential, http_port=port)
+
+
+def is_listening(port: int) -> bool:
+    return f":{port:04X} " in Path("/proc/net/tcp").read_text()
+
+
+def read_cpu_seconds(pids: list[int]) -> float:
+    rows = [Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split() for pid in pids]
+    return sum(int(row[11]) + int(row[12]) for row in rows) / os.sysconf("SC_CLK_TCK")
+
+
+def run_load(server: Server, case: Case, seconds: int, tls: bool) -> float:
+    """Returns the keys per second. Any error reply fails the run."""
+    key_count = KEY_COUNTS[case.keys]
+    command: list[object]
+    if case.is_http:
+        command = [
+            "wrk", f"-t{len(LOAD_CPUS)}", "-c64", f"-d{seconds}s", "-s", Path(__file__).with_name("gateway_keys.lua"),
+            "-H", f"Authorization: Bearer {server.credential}", f"http{'s' * tls}://127.0.0.1:{server.http_port}",
+            "--", key_count, case.batch_size]
+    else:
+        command = [
+            "valkey-benchmark", "--csv", "--threads", len(LOAD_CPUS), "-c", 64, "--duration", seconds,
+            "-p", server.resp_port, "-r", key_count, "-P", case.depth, "-a", server.credential,
+            *["--tls", "--insecure"] * tls, "GET" if case.batch_size == 1 else "MGET",
+            *["key:__rand_int__"] * case.batch_size]
+    result = subprocess.run(pin_command(LOAD_CPUS, *command), capture_output=True, text=True, timeout=seconds + 60)
+    rate = re.search(r'Requests/sec:\s+([\d.]+)|__","([\d.]+)"', result.stdout)
+    if result.returncode != 0 or rate is None or re.search("Non-2xx|Socket errors", result.stdout):
+        raise RuntimeError(f"case={case} failed on server={server.name}: {result.stdout}{result.stderr}")
+    return float(rate[1] or rate[2]) * case.batch_size
+
+
+def measure_case(servers: list[Server], case: Case, arguments: argparse.Namespace) -> None:
+    samples: dict[str, list[tuple[float, float]]] = {server.name: [] for server in servers}
+    for round_index in range(arguments.rounds + 1):
+        for server in servers:
+            seconds = arguments.warm_up_seconds if round_index == 0 and server.is_gateway else arguments.seconds
+            cpu_seconds = read_cpu_seconds(server.pids)
+            rate = run_load(server, case, seconds, arguments.tls)
+            samples[server.name].append((rate, (read_cpu_seconds(server.pids) - cpu_seconds) / rate / seconds))
+    for name, rows in samples.items():
+        rates, costs = zip(*rows[1:])
+        print(
+            f"{case.name}_{case.keys} {name} {statistics.median(rates) / 1e3:.0f}k"
+            f" ({min(rates) / 1e3:.0f}-{max(rates) / 1e3:.0f}) {statistics.median(costs) * 1e6:.2f}us", flush=True)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="scripts/bench-gateways", description=__doc__)
-    parser.add_argument("--shared-session", choices=["true", "false"], default="true")
-    parser.add_argument("--gateways", type=int, nargs="+", default=[1, 4])
+    parser.add_argument("--tls", action="store_true")
+    parser.add_argument("--cases", default="", help="a regular expression for names such as mget_near")
+    parser.add_argument("--baseline", type=Path, help="the start script of another build, to measure beside this one")
+    parser.add_argument("--no-peers", action="store_true")
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--seconds", type=int, default=2)
+    parser.add_argument("--warm-up-seconds", type=int, default=6)
     arguments = parser.parse_args()
-    for gateway_count in arguments.gateways:
-        with start_cluster(gateway_count, arguments.shared_session == "true") as ports:
-            for name, result in measure_cluster(ports).items():
-                print(f"gateways={gateway_count} {name} {result}", flush=True)
+    if len(CPUS) < 6:
+        parser.error(f"cpu_count={len(CPUS)} must be at least 6")
+    os.sched_setaffinity(0, CLUSTER_CPUS)
+    with ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fencecache-")))
+        # The workers of nginx run as another user.
+        directory.chmod(0o755)
+        programs = {"gateway": FENCECACHE, "baseline": arguments.baseline}
+        servers = [
+            stack.enter_context(start_gateway(name, Cluster(directory / name, program), arguments.tls))
+            for name, program in programs.items() if program]
+        if not arguments.no_peers:
+            secrets = directory / "gateway/secrets"
+            servers += [stack.enter_context(start_valkey(count, secrets, arguments.tls)) for count in (1, 3)]
+            servers.append(stack.enter_context(start_nginx(servers[0], directory, secrets, arguments.tls)))
+        print("case server keys_per_s (range) cpu_per_key")
+        for case in CASES:
+            if re.search(arguments.cases, f"{case.name}_{case.keys}"):
+                measure_case([server for server in servers if case.is_supported(server)], case, arguments)
 
 
 if __name__ == "__main__":
