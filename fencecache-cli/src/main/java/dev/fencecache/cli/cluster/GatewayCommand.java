@@ -37,6 +37,12 @@ public final class GatewayCommand implements Callable<Integer> {
   private List<String> seeds = new ArrayList<>();
 
   @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "This host's zone, whose nodes it prefers. By default FENCECACHE_ZONE.")
+  private @Nullable String zone;
+
+  @Option(
       names = "--credential-file",
       paramLabel = "FILE",
       description =
@@ -166,6 +172,7 @@ public final class GatewayCommand implements Callable<Integer> {
     var config =
         new HostGatewayConfig(
             seeds,
+            zone,
             credentialFile,
             caFile,
             plaintext,

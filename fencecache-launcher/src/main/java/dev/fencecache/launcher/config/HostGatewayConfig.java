@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The settings of a gateway that is no member of its cluster. Error messages name the options of
  * {@code fencecache gateway}.
  *
+ * @param zone null for that of the environment variable {@code FENCECACHE_ZONE}
  * @param credentialFile null for a cluster without authentication
  * @param caFile null for a cluster without TLS
  * @param plaintext whether a credential may cross the network unencrypted
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record HostGatewayConfig(
     List<String> seeds,
+    @Nullable String zone,
     @Nullable Path credentialFile,
     @Nullable Path caFile,
     boolean plaintext,
@@ -77,7 +79,7 @@ public record HostGatewayConfig(
 
   public HostGatewayConfig {
     seeds = List.copyOf(seeds);
-    var _ = FenceCacheClient.builder().seeds(seeds);
+    var _ = FenceCacheClient.builder().seeds(seeds).zone(zone);
     Limits.checkRange("--start-timeout", startTimeoutSeconds, 1, 3600);
     if (credentialFile != null && caFile == null && !plaintext) {
       throw new IllegalArgumentException(

@@ -85,8 +85,12 @@ public final class HostGateway implements AutoCloseable {
    */
   public void start() throws IOException {
     Duration timeout = Duration.ofSeconds(config.startTimeoutSeconds());
+    FenceCacheClient.Builder builder = FenceCacheClient.builder().seeds(config.seeds());
+    if (config.zone() != null) {
+      builder.zone(config.zone());
+    }
     FenceCacheClient connected =
-        ClientInternals.setRuntime(FenceCacheClient.builder().seeds(config.seeds()), runtime)
+        ClientInternals.setRuntime(builder, runtime)
             .nearCacheBytes(config.gateway().nearCacheMemory().byteCount())
             .connectTimeout(timeout)
             .build();

@@ -25,7 +25,8 @@ class WorkerRunIT {
   @CsvSource({"resp, postgres", "http, builtin"})
   void checksEveryAnswerOfTheHostsGateways(String clientInterface, String database)
       throws IOException {
-    JsonNode report = runWorkload("--interface=" + clientInterface, "--database=" + database);
+    runWorkload("--interface=" + clientInterface, "--database=" + database).assertSuccess();
+    JsonNode report = readReport();
 
     assertThat(report.required("system").asText()).isEqualTo("fencecache/" + clientInterface);
     assertThat(report.required("checked_read_count").asLong()).isPositive();
@@ -39,18 +40,22 @@ class WorkerRunIT {
 
   @Test
   void runsValkeyOnTheSameLayout() throws IOException {
-    JsonNode report = runWorkload("--interface=resp", "--system=valkey", "--phases=healthy");
+    // Cache-aside returns stale answers, which fail the run.
+    runWorkload("--interface=resp", "--system=valkey", "--phases=healthy");
+    JsonNode report = readReport();
 
     assertThat(report.required("system").asText()).isEqualTo("valkey/resp");
+    assertThat(report.required("problems")).isEmpty();
     assertThat(report.required("checked_read_count").asLong()).isPositive();
   }
 
-  private JsonNode runWorkload(Object... options) throws IOException {
-    CommandResult.runCommand(
-            Stream.concat(
-                    Stream.of("run", WORKLOAD_FILE, "--output", directory), Stream.of(options))
-                .toArray())
-        .assertSuccess();
+  private CommandResult runWorkload(Object... options) {
+    return CommandResult.runCommand(
+        Stream.concat(Stream.of("run", WORKLOAD_FILE, "--output", directory), Stream.of(options))
+            .toArray());
+  }
+
+  private JsonNode readReport() throws IOException {
     return new ObjectMapper().readTree(directory.resolve("report.json").toFile());
   }
 

@@ -21,6 +21,7 @@ import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.plan.RunPlan;
 import dev.fencecache.workload.process.ManagedProcess;
 import dev.fencecache.workload.process.TargetResolver;
+import dev.fencecache.workload.system.FenceCacheSystem;
 import dev.fencecache.workload.system.GatewaySystem;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -30,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The runner's handle on the gateway of one host, across its restarts. It has the peer id and the
@@ -50,11 +52,16 @@ final class GatewayProcess implements ManagedProcess {
 
   GatewayProcess(RunPlan plan, Deployment deployment, ClusterDirectory directory, int hostIndex)
       throws IOException {
-    Workload.Topology topology = plan.options().parseWorkload().topology();
+    Workload workload = plan.options().parseWorkload();
+    Workload.Topology topology = workload.topology();
+    int firstClientIndex = hostIndex * topology.clientsPerHost();
     id = TargetResolver.formatGatewayId(hostIndex);
-    firstClientId = TargetResolver.formatClientId(hostIndex * topology.clientsPerHost());
+    firstClientId = TargetResolver.formatClientId(firstClientIndex);
     HostGatewayConfig config =
-        createConfig(deployment, plan.memory().clientBytes() * topology.countClients(hostIndex));
+        createConfig(
+            deployment,
+            FenceCacheSystem.findZone(workload, deployment, firstClientIndex),
+            plan.memory().clientBytes() * topology.countClients(hostIndex));
     var jvmOptions = new ArrayList<>(JvmOptions.createForGateway(config.gateway()));
     jvmOptions.addAll(deployment.config().jvmOptions().getOrDefault(Role.GATEWAY, List.of()));
     jvmOptions.add("-XX:+DisplayVMOutputToStderr");
@@ -131,10 +138,12 @@ final class GatewayProcess implements ManagedProcess {
     FileOperations.deleteRecursively(socketDirectory);
   }
 
-  private HostGatewayConfig createConfig(Deployment deployment, long nearCacheBytes) {
+  private HostGatewayConfig createConfig(
+      Deployment deployment, @Nullable String zone, long nearCacheBytes) {
     boolean tls = deployment.config().tls();
     return new HostGatewayConfig(
         deployment.listSeeds(),
+        zone,
         deployment.secrets().getCredentialFile(Permission.COMMIT),
         tls ? deployment.secrets().getAuthorityCertificateFile() : null,
         /* plaintext= */ !tls,

@@ -3,6 +3,7 @@ package dev.fencecache.workload.system;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.Session;
 import dev.fencecache.client.internal.ClientInternals;
+import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.workload.format.TargetRole;
 import dev.fencecache.workload.format.Workload;
@@ -46,7 +47,7 @@ public final class FenceCacheSystem implements SystemUnderTest {
         ClientInternals.setRuntime(
                 ClientInternals.createBuilder(environment.deployment().config().toMembership()),
                 environment.runtime())
-            .zone(findZone(environment))
+            .zone(findZone(workload, environment.deployment(), environment.clientIndex()))
             .nearCacheBytes(environment.memory().clientBytes())
             .timeout(workload.getTimeout())
             .connectTimeout(environment.restarted() ? Duration.ZERO : CONNECT_TIMEOUT)
@@ -57,10 +58,10 @@ public final class FenceCacheSystem implements SystemUnderTest {
   }
 
   /** Returns the name that the cluster has for the client's zone, or null if it has none. */
-  private static @Nullable String findZone(ClientEnvironment environment) {
-    int index =
-        environment.workload().topology().findZone(TargetRole.CLIENT, environment.clientIndex());
-    List<String> zones = environment.deployment().config().listZones();
+  public static @Nullable String findZone(
+      Workload workload, Deployment deployment, int clientIndex) {
+    int index = workload.topology().findZone(TargetRole.CLIENT, clientIndex);
+    List<String> zones = deployment.config().listZones();
     return index < zones.size() ? zones.get(index) : null;
   }
 }

@@ -15,9 +15,7 @@ import dev.fencecache.workload.generator.ResultHandler;
 import dev.fencecache.workload.generator.SystemClient;
 import dev.fencecache.workload.log.LogRecord.Row;
 import dev.fencecache.workload.log.Outcome;
-import dev.fencecache.workload.traffic.Catalog;
 import dev.fencecache.workload.traffic.Request;
-import dev.fencecache.workload.traffic.Table;
 import dev.fencecache.workload.traffic.ValueFormat;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,10 +39,7 @@ final class FenceCacheSystemClient implements SystemClient {
   FenceCacheSystemClient(FenceCacheClient client, ClientEnvironment environment) {
     Workload.Keyspace keyspace = environment.workload().keyspace();
     int sessionCount = environment.workload().topology().countSessions(environment.clientIndex());
-    this.decoder =
-        keyspace.catalog()
-            ? new CatalogDecoder(new Catalog(keyspace.rowCount()))
-            : new AnswerDecoder.ForTable(new Table(environment.workload()));
+    this.decoder = AnswerDecoder.selectDecoder(environment.workload());
     this.valueFormat = ValueFormat.selectFormat(keyspace);
     this.sessions = Stream.generate(client::openSession).limit(sessionCount).toList();
   }
