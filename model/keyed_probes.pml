@@ -1,6 +1,6 @@
 /*
- * A probe that names a key, so that a near-cache entry stays a hit after a commit in SQL. This is a
- * design that the product does not have yet; journal/keyed-probes.md explains it.
+ * A key's fence from the primary, with or without a probe, so that a cached entry stays a hit after
+ * a commit in SQL. The fence and the entry are obtained in any order, and combined at any later time.
  *
  * Properties: an entry whose validThrough the reply extends reflects every write through the new
  * position. The session's later reads reflect the commit, whichever keys the probe named.
@@ -22,8 +22,7 @@ bool has_entry;
 #define NO_POSITION 255
 byte outdated_at = NO_POSITION, probed_position;
 
-byte index;
-bool is_unwritten;
+byte fence, fence_through, fence_history;
 
 inline append_record(record) {
   position++;
@@ -46,28 +45,26 @@ inline promote_standby() {
   probed_position = 0
 }
 
-inline search_records() {
-  is_unwritten = true;
-#ifndef MUTANT_UNWRITTEN_ACROSS_HISTORIES
-  is_unwritten = is_unwritten && entry_history == history;
-#endif
-#ifndef MUTANT_UNWRITTEN_BEFORE_RANGE
-  is_unwritten = is_unwritten && entry_through >= truncated_through;
-#endif
-#ifndef MUTANT_UNWRITTEN_AFTER_RANGE
-  is_unwritten = is_unwritten && loaded_through == position;
-#endif
-  for (index : truncated_through + 1 .. loaded_through) {
-    if
+/* Searches backward, and can stop at any record. */
+inline find_fence() {
+  fence = loaded_through;
+  do
 #ifdef MUTANT_UNWRITTEN_DESPITE_PREFIX
-    :: index > entry_through && records[index] == THIS_KEY -> is_unwritten = false
+  :: fence > truncated_through && records[fence] != THIS_KEY -> fence--
 #else
-    :: index > entry_through && records[index] != OTHER_KEY -> is_unwritten = false
+  :: fence > truncated_through && records[fence] == OTHER_KEY -> fence--
 #endif
-    :: else
-    fi
-  }
-  index = 0
+#ifdef MUTANT_UNWRITTEN_BEFORE_RANGE
+  :: fence == truncated_through -> fence = 0; break
+#endif
+  :: break
+  od;
+#ifdef MUTANT_UNWRITTEN_AFTER_RANGE
+  fence_through = position;
+#else
+  fence_through = loaded_through;
+#endif
+  fence_history = history
 }
 
 active proctype probe_keys() {
@@ -85,17 +82,19 @@ end:
        entry_history = history;
        outdated_at = NO_POSITION
      }
+  :: atomic { find_fence() }
   /* A probe that names the key. */
   :: atomic {
-       has_entry ->
-       search_records();
-       if
-       :: is_unwritten -> entry_through = position; entry_history = history
-       :: else
-       fi;
-       is_unwritten = false;
+       find_fence();
        session_floor = position;
        probed_position = position
+     }
+  :: atomic {
+#ifndef MUTANT_UNWRITTEN_ACROSS_HISTORIES
+       entry_history == fence_history &&
+#endif
+       has_entry && entry_through >= fence && entry_through < fence_through ->
+       entry_through = fence_through; entry_history = fence_history
      }
   /* A probe that names only other keys. */
   :: atomic {

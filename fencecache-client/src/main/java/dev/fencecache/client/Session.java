@@ -320,11 +320,13 @@ public sealed class Session permits FenceCacheClient {
    * timeout.
    */
   private void observeAndRead(
+      List<Key> keys,
       ReadRequirement requirement,
       Consumer<ReadRequirement> read,
       Consumer<FenceCacheException> failureHandler) {
     long deadlineNanos = computeDeadlineNanos(requirement);
     observeCommits(
+        keys,
         requirement.timeoutNanos(),
         new ResultCallback<>() {
           @Override
@@ -344,10 +346,12 @@ public sealed class Session permits FenceCacheClient {
         });
   }
 
-  private void observeCommits(long timeoutNanos, ResultCallback<LogPosition> callback) {
+  private void observeCommits(
+      List<Key> keys, long timeoutNanos, ResultCallback<LogPosition> callback) {
     long coveredCount = recordedCommitCount.get();
     engine.observeCommits(
         state,
+        keys,
         timeoutNanos,
         new ResultCallback<>() {
           @Override
@@ -382,6 +386,7 @@ public sealed class Session permits FenceCacheClient {
     var future = session.new ReadFuture(key, requirement);
     if (session.needsObservation()) {
       session.observeAndRead(
+          List.of(key),
           requirement,
           remaining -> engine.read(session.state, key, remaining, future),
           future::failCall);
@@ -405,6 +410,7 @@ public sealed class Session permits FenceCacheClient {
     if (session.needsObservation() && !convertedKeys.isEmpty()) {
       Limits.checkRange("read_key_count", convertedKeys.size(), 0, Limits.MAX_READ_KEY_COUNT);
       session.observeAndRead(
+          convertedKeys,
           requirement,
           remaining -> engine.readAll(session.state, convertedKeys, remaining, callback),
           error ->
@@ -418,7 +424,7 @@ public sealed class Session permits FenceCacheClient {
 
   private ClientFuture<Void> startObservation(long timeoutNanos) {
     var future = new ResultFuture<LogPosition, Void>(guard, position -> null);
-    selectSession().observeCommits(timeoutNanos, future);
+    selectSession().observeCommits(List.of(), timeoutNanos, future);
     return guard.enforceTimeout(future, timeoutNanos, null);
   }
 

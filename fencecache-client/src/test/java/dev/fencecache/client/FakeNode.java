@@ -3,6 +3,7 @@ package dev.fencecache.client;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.CommitRefusals;
 import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Fences;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
@@ -132,6 +133,8 @@ final class FakeNode implements ConnectionHandler {
       return createFailure(callId, ErrorCode.NOT_PRIMARY);
     } else if (message instanceof OriginMessage.ReadRequest read) {
       return serveRead(read);
+    } else if (message instanceof OriginMessage.FenceRequest request) {
+      return serveFences(request);
     } else if (message instanceof OriginMessage.PermitRequest) {
       return new OriginMessage.PermitReply(
           callId, List.of(new Permit(database.historyId, ++database.lastPermitNumber)));
@@ -162,6 +165,23 @@ final class FakeNode implements ConnectionHandler {
         Lineage.of(database.historyId),
         settingsHash,
         hasMembership ? null : cluster.getSettings());
+  }
+
+  private Message serveFences(OriginMessage.FenceRequest request) {
+    long[] positions =
+        request.keys().stream()
+            .mapToLong(
+                key ->
+                    database.outbox.stream()
+                        .filter(record -> record.coversKey(key))
+                        .mapToLong(record -> record.position())
+                        .reduce(request.after(), Math::max))
+            .toArray();
+    return new OriginMessage.FenceReply(
+        request.callId(),
+        new Fences(getPosition(), positions),
+        request.withProbe() ? getPosition() : null,
+        cluster.getSettings().hash());
   }
 
   private Message serveRead(OriginMessage.ReadRequest read) {

@@ -2,6 +2,7 @@ package dev.fencecache.postgres;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Fences;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
@@ -134,6 +135,11 @@ final class FallbackDatabase implements ManagedDatabase, ConnectionHandler {
   }
 
   @Override
+  public boolean hasOutboxCopy() {
+    return true;
+  }
+
+  @Override
   public void refreshState() {
     if (isActive) {
       database.refreshState();
@@ -168,6 +174,11 @@ final class FallbackDatabase implements ManagedDatabase, ConnectionHandler {
   @Override
   public void readOutbox(LogPosition after, int maxRecordCount, Callback<OutboxBatch> callback) {
     database.readOutbox(after, maxRecordCount, callback);
+  }
+
+  @Override
+  public void readFences(List<Key> keys, long after, Callback<Fences> callback) {
+    database.readFences(keys, after, callback);
   }
 
   @Override

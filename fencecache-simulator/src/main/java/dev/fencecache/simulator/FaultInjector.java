@@ -187,7 +187,8 @@ final class FaultInjector {
           processFaults.updateProcesses(
               drawTargets(), this::driftClock, process -> process.setClockRate(1));
       case REPLICA_LAG -> processFaults.delayReplicas(choices.chooseInt(20, 2000, 8000));
-      case THROTTLE -> processFaults.throttleOutbox(choices.chooseInt(0, 0, 3));
+      case THROTTLE ->
+          processFaults.throttleOutbox(choices.chooseInt(0, 0, 3), choices.drawChance(25));
       case RESTART_DURING_BACKLOG -> restartDuringBacklog();
       case TRUNCATION -> runPermanentFault(backend::truncateLog);
       case BULK_WRITE -> runPermanentFault(() -> backend.commitBulkWrites(workload.drawWrites()));

@@ -27,6 +27,8 @@ final class PlanGenerator {
         drawStoreSettings(choices, readsPerSecond),
         new OriginSettings(
             readsPerSecond,
+            choices.chooseInt(0, 20, 50_000, 50_000),
+            choices.chooseInt(20, 100_000),
             OriginSettings.DEFAULTS.maxQueueWait(),
             choices.chooseInt(4, 50_000, 50_000),
             choices.chooseInt(1024, 1 << 20),

@@ -74,9 +74,14 @@ final class ProcessFaults {
   }
 
   Runnable throttleOutbox(double recordsPerSecond) {
+    return throttleOutbox(recordsPerSecond, /* allPaths= */ false);
+  }
+
+  Runnable throttleOutbox(double recordsPerSecond, boolean allPaths) {
     var originIds = new ArrayList<>(cluster.getNodeIds(Role.PRIMARY_GROUP));
     originIds.addAll(cluster.getNodeIds(Role.REPLICA));
-    return injectFaults(originIds, new InjectedFaults(Set.of(), 0, 0, 0, recordsPerSecond));
+    return injectFaults(
+        originIds, new InjectedFaults(Set.of(), 0, 0, 0, recordsPerSecond, allPaths));
   }
 
   private Runnable injectFaults(List<String> ids, InjectedFaults faults) {
@@ -106,6 +111,8 @@ final class ProcessFaults {
         Math.max(first.sendDelayMillis(), second.sendDelayMillis()),
         first.clockOffsetMillis() + second.clockOffsetMillis(),
         Math.max(first.replicaLagMillis(), second.replicaLagMillis()),
-        Math.max(first.outboxRecordsPerSecond(), second.outboxRecordsPerSecond()));
+        Math.max(first.outboxRecordsPerSecond(), second.outboxRecordsPerSecond()),
+        Boolean.TRUE.equals(first.throttlesAllPaths())
+            || Boolean.TRUE.equals(second.throttlesAllPaths()));
   }
 }

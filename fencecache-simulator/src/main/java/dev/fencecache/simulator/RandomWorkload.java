@@ -157,8 +157,8 @@ final class RandomWorkload {
     List<Write> writes = callKeys.stream().distinct().map(this::drawWrite).toList();
     if (choices.drawChance(bypassWritePercent)) {
       cluster.getBackend().commitWrites(writes);
-      if (choices.drawChance(30)) {
-        session.observeCommits();
+      if (choices.drawChance(50)) {
+        observeAndRead(session, choices.drawChance(50) ? callKeys : drawKeys());
       }
     } else {
       session.commitWrites(
@@ -169,6 +169,16 @@ final class RandomWorkload {
             }
           });
     }
+  }
+
+  private void observeAndRead(CheckedSession session, List<Key> readKeys) {
+    session.observeCommits(
+        choices.chooseElement(List.of(List.of(), readKeys, drawKeys())),
+        () -> {
+          if (!stopped) {
+            session.readKeys(readKeys, ReadRequirement.DEFAULT, _ -> {});
+          }
+        });
   }
 
   /** Returns a session, sometimes after moving it to another client, as a load balancer does. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.server.origin.OriginSettings;
 import dev.fencecache.simulator.cluster.ClusterPlan;
 import dev.fencecache.simulator.cluster.DatabaseKind;
 import java.time.Duration;
@@ -13,9 +14,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/** The primary has no capacity for fences. */
 class StreamWaitTest {
   private final Scenario scenario =
-      new Scenario(ClusterPlan.createDefault(DatabaseKind.EXACT, 4, 30_000));
+      new Scenario(
+          ClusterPlan.createDefault(DatabaseKind.EXACT, 4, 30_000)
+              .withOrigin(OriginSettings.DEFAULTS.withFenceReadsPerSecond(0)));
 
   @BeforeEach
   void cacheRow() {

@@ -19,6 +19,7 @@ import dev.fencecache.client.engine.operation.OperationScheduler;
 import dev.fencecache.client.engine.operation.ProbeOperation;
 import dev.fencecache.client.engine.operation.ResultCallback;
 import dev.fencecache.client.engine.read.HotKeyQuery;
+import dev.fencecache.client.engine.read.KeyedProbeOperation;
 import dev.fencecache.client.engine.read.OriginReader;
 import dev.fencecache.client.engine.read.ReadCallback;
 import dev.fencecache.client.engine.read.ReadOutcome;
@@ -280,6 +281,24 @@ public final class ClientEngine {
   public void observeCommits(
       SessionState session, long timeoutNanos, ResultCallback<LogPosition> callback) {
     submitProbe(session, timeoutNanos, null, callback);
+  }
+
+  /**
+   * The same before a read of {@code keys}, at most {@link
+   * dev.fencecache.core.data.Limits#MAX_READ_KEY_COUNT}. Those that are unwritten then need no
+   * cache that has reached the new floor.
+   */
+  public void observeCommits(
+      SessionState session,
+      List<Key> keys,
+      long timeoutNanos,
+      ResultCallback<LogPosition> callback) {
+    if (keys.isEmpty()) {
+      observeCommits(session, timeoutNanos, callback);
+    } else {
+      readScheduler.queue.submit(
+          List.of(new KeyedProbeOperation(reader, session, keys, timeoutNanos, callback)));
+    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.fencecache.core.codec;
 
 import dev.fencecache.core.data.CommitAttempt;
+import dev.fencecache.core.data.Fences;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Permit;
@@ -47,6 +48,35 @@ final class OriginMessageCodec {
             new OriginMessage.ReadReply(
                 in.readLong(),
                 readAnswers(in),
+                in.readNullable(DataCodec::readPosition),
+                in.readLong()));
+    codec.registerType(
+        56,
+        OriginMessage.FenceRequest.class,
+        (out, message) ->
+            out.writeLong(message.callId())
+                .writeList(message.keys(), WireWriter::writeKey)
+                .writeLong(message.after())
+                .writeBoolean(message.withProbe()),
+        in ->
+            new OriginMessage.FenceRequest(
+                in.readLong(),
+                in.readList(Limits.MAX_READ_KEY_COUNT, WireReader::readKey),
+                in.readLong(),
+                in.readBoolean()));
+    codec.registerType(
+        57,
+        OriginMessage.FenceReply.class,
+        (out, message) ->
+            out.writeLong(message.callId())
+                .writeObject(message.fences().through(), DataCodec::writePosition)
+                .writeVarLongs(message.fences().positions())
+                .writeNullable(message.probe(), DataCodec::writePosition)
+                .writeLong(message.settingsHash()),
+        in ->
+            new OriginMessage.FenceReply(
+                in.readLong(),
+                new Fences(DataCodec.readPosition(in), in.readVarLongs(Limits.MAX_READ_KEY_COUNT)),
                 in.readNullable(DataCodec::readPosition),
                 in.readLong()));
     codec.registerType(

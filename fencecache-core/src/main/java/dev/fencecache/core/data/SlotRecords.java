@@ -1,5 +1,6 @@
 package dev.fencecache.core.data;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 
@@ -28,6 +29,23 @@ public record SlotRecords(long afterSequence, List<OutboxRecord> records) {
       recordsByKey.put(record.key(), record);
     }
     return List.copyOf(recordsByKey.values());
+  }
+
+  /** Groups {@code records}, which are all numbered writes of a range of positions, in order. */
+  public static List<SlotRecords> groupBySlot(List<OutboxRecord> records) {
+    var recordsBySlot = new LinkedHashMap<Integer, List<OutboxRecord>>();
+    for (OutboxRecord record : records) {
+      recordsBySlot.computeIfAbsent(record.key().getSlot(), slot -> new ArrayList<>(2)).add(record);
+    }
+    var groups = new ArrayList<SlotRecords>();
+    for (List<OutboxRecord> slotRecords : recordsBySlot.values()) {
+      for (int start = 0; start < slotRecords.size(); start += MAX_WRITE_COUNT) {
+        List<OutboxRecord> writes =
+            slotRecords.subList(start, Math.min(start + MAX_WRITE_COUNT, slotRecords.size()));
+        groups.add(new SlotRecords(writes.get(0).slotSequence() - 1, selectLastWrites(writes)));
+      }
+    }
+    return groups;
   }
 
   public int getSlot() {

@@ -1,6 +1,7 @@
 package dev.fencecache.core.database;
 
 import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Fences;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
@@ -76,6 +77,16 @@ public abstract class AbstractDatabase implements Database {
   }
 
   @Override
+  public final void readFences(List<Key> keys, long after, Callback<Fences> callback) {
+    if (checkOutboxAvailable(callback)) {
+      long[] positions =
+          keys.stream().mapToLong(key -> getOutbox().findFence(key, after)).toArray();
+      callback.onSuccess(
+          new Fences(new LogPosition(getHistoryId(), getOutboxPosition()), positions));
+    }
+  }
+
+  @Override
   public final void findReplayPosition(Duration age, Callback<LogPosition> callback) {
     if (checkOutboxAvailable(callback)) {
       callback.onSuccess(new LogPosition(getHistoryId(), findRetainedPosition(age)));
@@ -127,7 +138,7 @@ public abstract class AbstractDatabase implements Database {
                 "the outbox is truncated past after_sequence=" + afterSequence));
       } else {
         List<OutboxRecord> lastWrites = SlotRecords.selectLastWrites(records);
-        if (chargeReads(lastWrites.size(), callback)) {
+        if (hasOutboxCopy() || chargeReads(lastWrites.size(), callback)) {
           callback.onSuccess(lastWrites);
         }
       }

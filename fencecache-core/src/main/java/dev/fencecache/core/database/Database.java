@@ -2,6 +2,7 @@ package dev.fencecache.core.database;
 
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Fences;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
@@ -90,6 +91,20 @@ public interface Database {
   void readOutbox(LogPosition after, int maxRecordCount, Callback<OutboxBatch> callback);
 
   /**
+   * Yields the fences of {@code keys} as far as the outbox is complete, free of charge. The search
+   * need not go back beyond {@code after}.
+   */
+  void readFences(List<Key> keys, long after, Callback<Fences> callback);
+
+  /**
+   * Returns whether the outbox is a copy in the origin's memory. Its records then cost no database
+   * read, and the database can have writers that send no deletes.
+   */
+  default boolean hasOutboxCopy() {
+    return false;
+  }
+
+  /**
    * Yields the position of about {@code age} ago, or the oldest one that {@link #readOutbox}
    * accepts if that is later.
    */
@@ -103,8 +118,8 @@ public interface Database {
 
   /**
    * Yields the last record of each key among those of {@code slot} whose sequence is in {@code
-   * (afterSequence, throughSequence]}, at a cost of one read each. Fails like {@link #readOutbox}
-   * and {@link #readSlotCounts}.
+   * (afterSequence, throughSequence]}, at a cost of one read each unless {@link #hasOutboxCopy}.
+   * Fails like {@link #readOutbox} and {@link #readSlotCounts}.
    */
   void readSlotRecords(
       long historyId,

@@ -1,6 +1,7 @@
 package dev.fencecache.core.message;
 
 import dev.fencecache.core.cluster.ReadPolicy;
+import dev.fencecache.core.data.Fences;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
@@ -56,6 +57,24 @@ public sealed interface OriginMessage extends Message {
       List<@Nullable SignedAnswer> answers,
       @Nullable LogPosition probe,
       long settingsHash)
+      implements OriginMessage {}
+
+  /**
+   * Asks the primary for the last writes to {@code keys}, which costs no database read.
+   *
+   * @param after earlier writes need not be reported
+   * @param withProbe whether the primary probes first
+   */
+  record FenceRequest(long callId, List<Key> keys, long after, boolean withProbe)
+      implements OriginMessage, ReaderMessage {}
+
+  /**
+   * The reply to a {@link FenceRequest}.
+   *
+   * @param probe present if the request had {@code withProbe}
+   * @param settingsHash that of the origin's shared settings after the probe
+   */
+  record FenceReply(long callId, Fences fences, @Nullable LogPosition probe, long settingsHash)
       implements OriginMessage {}
 
   /**
@@ -132,8 +151,8 @@ public sealed interface OriginMessage extends Message {
   }
 
   /**
-   * Reads the records of {@code gaps}, in order, at one database read for each record returned. The
-   * sender shares them with the other nodes that track their slots.
+   * Reads the records of {@code gaps}, in order. The sender shares them with the other nodes that
+   * track their slots.
    */
   record SlotRecordsRequest(long callId, long historyId, List<Gap> gaps) implements OriginMessage {
     public static final int MAX_GAP_COUNT = 512;

@@ -24,6 +24,7 @@ public final class Outbox {
   private static final int DELETE_OFFSET = 20;
   private static final int KEY_OFFSET = 21;
   private static final long NO_INDEX = -1;
+  private static final int MAX_SEARCHED_RECORD_COUNT = 64;
 
   private final RecordQueue records = new RecordQueue();
   private final long[] slotCounts;
@@ -88,12 +89,28 @@ public final class Outbox {
       if (sequence <= throughSequence) {
         result.add(decodeRecord(index));
       }
-      int distance =
-          Bytes.getInt(records.getArray(index), records.getOffset(index) + DISTANCE_OFFSET);
-      index = distance == 0 ? NO_INDEX : index - distance;
+      index = findPreviousIndex(index);
     }
     Collections.reverse(result);
     return result;
+  }
+
+  /**
+   * Returns a position, at least {@code after}, that no record of a write to {@code key} exceeds.
+   * The search ends early in a busy slot, and its result is then an upper bound.
+   */
+  public long findFence(Key key, long after) {
+    long index = lastIndexBySlot[key.getSlot()];
+    for (int count = 0; index >= records.getStartIndex(); count++) {
+      long position = records.getPosition(index);
+      if (position <= after
+          || count == MAX_SEARCHED_RECORD_COUNT
+          || decodeRecord(index).coversKey(key)) {
+        return Math.max(after, position);
+      }
+      index = findPreviousIndex(index);
+    }
+    return Math.max(after, truncatedThrough);
   }
 
   /**
@@ -157,6 +174,12 @@ public final class Outbox {
 
   public RecordQueue createSnapshot() {
     return records.createSnapshot();
+  }
+
+  private long findPreviousIndex(long index) {
+    int distance =
+        Bytes.getInt(records.getArray(index), records.getOffset(index) + DISTANCE_OFFSET);
+    return distance == 0 ? NO_INDEX : index - distance;
   }
 
   private OutboxRecord decodeRecord(long index) {

@@ -1,6 +1,7 @@
 package dev.fencecache.core.runtime;
 
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The faults in force on one process.
@@ -11,17 +12,37 @@ import java.util.Set;
  * @param replicaLagMillis minimum time from a commit until a replica applies it
  * @param outboxRecordsPerSecond the rate at which an origin's outbox feed may advance, or {@link
  *     #UNTHROTTLED}
+ * @param throttlesAllPaths whether that rate includes the records that go straight to cache nodes;
+ *     null means false
  */
 public record InjectedFaults(
     Set<String> blockedPeerIds,
     long sendDelayMillis,
     long clockOffsetMillis,
     long replicaLagMillis,
-    double outboxRecordsPerSecond) {
+    double outboxRecordsPerSecond,
+    @Nullable Boolean throttlesAllPaths) {
   public static final double UNTHROTTLED = -1;
   public static final InjectedFaults NONE = new InjectedFaults(Set.of(), 0, 0, 0, UNTHROTTLED);
 
   public InjectedFaults {
     blockedPeerIds = Set.copyOf(blockedPeerIds);
+    throttlesAllPaths = Boolean.TRUE.equals(throttlesAllPaths);
+  }
+
+  /** Creates faults whose throttle applies only to the relays. */
+  public InjectedFaults(
+      Set<String> blockedPeerIds,
+      long sendDelayMillis,
+      long clockOffsetMillis,
+      long replicaLagMillis,
+      double outboxRecordsPerSecond) {
+    this(
+        blockedPeerIds,
+        sendDelayMillis,
+        clockOffsetMillis,
+        replicaLagMillis,
+        outboxRecordsPerSecond,
+        false);
   }
 }

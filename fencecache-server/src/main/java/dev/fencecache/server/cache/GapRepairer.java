@@ -13,6 +13,7 @@ import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.message.OriginMessage.Gap;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Timer;
+import dev.fencecache.server.stream.RecordSharer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;

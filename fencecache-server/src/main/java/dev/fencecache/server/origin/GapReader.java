@@ -33,14 +33,14 @@ final class GapReader {
   private final Clock clock;
   private final Database database;
   private final RequestGate gate;
-  private final AdmissionController admission;
+  private final RecordBudget budget;
   private final @Nullable SlotRead[] latestReads = new SlotRead[Key.SLOT_COUNT];
 
-  GapReader(Clock clock, Database database, RequestGate gate, AdmissionController admission) {
+  GapReader(Clock clock, Database database, RequestGate gate, RecordBudget budget) {
     this.clock = clock;
     this.database = database;
     this.gate = gate;
-    this.admission = admission;
+    this.budget = budget;
   }
 
   void readGaps(Connection connection, SlotRecordsRequest request) {
@@ -59,11 +59,9 @@ final class GapReader {
       if (isBeingShared(gap, nowNanos)) {
         continue;
       }
-      int maxReadCount = Math.min(remainingCount, admission.countRepairReads(gap.urgent()));
+      int maxReadCount = Math.min(remainingCount, budget.countRecords(gap.urgent()));
       if (maxReadCount == 0) {
-        if (gap.urgent()) {
-          admission.reserveRepairReads();
-        }
+
         break;
       }
       long through =
@@ -73,7 +71,7 @@ final class GapReader {
                   Math.min(maxReadCount, SlotRecords.MAX_WRITE_COUNT));
       latestReads[gap.slot()] = new SlotRead(gap.afterSequence(), through, nowNanos);
       int readCount = reply.readRecords(gap, through);
-      admission.chargeRepairReads(readCount, gap.urgent());
+      budget.chargeRecords(readCount, gap.urgent());
       remainingCount -= readCount;
     }
     reply.completeStep();

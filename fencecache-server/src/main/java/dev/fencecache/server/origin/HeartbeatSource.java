@@ -1,5 +1,6 @@
 package dev.fencecache.server.origin;
 
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SlotCounts;
 import dev.fencecache.core.database.Callback;
@@ -24,11 +25,17 @@ final class HeartbeatSource {
   private final Database database;
   private final RequestGate gate;
   private final SubscriptionTable subscriptions;
+  private final DeleteSender deletes;
   // A connection's request replaces its earlier one, which bounds the map.
   private final Map<Connection, StreamMessage.HeartbeatRequest> requests = new LinkedHashMap<>();
 
   HeartbeatSource(
-      NodeContext context, Database database, RequestGate gate, SubscriptionTable subscriptions) {
+      NodeContext context,
+      Database database,
+      RequestGate gate,
+      SubscriptionTable subscriptions,
+      DeleteSender deletes) {
+    this.deletes = deletes;
     this.context = context;
     this.database = database;
     this.gate = gate;
@@ -59,6 +66,7 @@ final class HeartbeatSource {
   }
 
   private void sendCounts(SlotCounts counts) {
+    deletes.sendDeletes(new LogPosition(counts.historyId(), counts.position()));
     subscriptions.getSubscriptions().forEach(target -> target.sendSlotCounts(counts));
     requests.forEach(
         (connection, request) ->

@@ -39,6 +39,7 @@ public final class Origin implements ConnectionHandler {
   private final FloorWaiter floorWaiter;
   private final ReadService reads;
   private final GapReader gaps;
+  private final FenceService fences;
   private final CommitService commits;
   private final MembershipPublisher membershipPublisher;
   private final SubscriptionTable subscriptions;
@@ -86,7 +87,18 @@ public final class Origin implements ConnectionHandler {
             admission,
             new ReadScheduler(context),
             settings);
-    this.gaps = new GapReader(context.getClock(), database, gate, admission);
+    var throttle = new OutboxThrottle(context);
+    var recordBudget =
+        new RecordBudget(context, database, admission, throttle, settings.recordReadsPerSecond());
+    this.gaps = new GapReader(context.getClock(), database, gate, recordBudget);
+    this.fences =
+        new FenceService(
+            context,
+            database,
+            gate,
+            this::probeDatabase,
+            () -> getSharedSettings().hash(),
+            settings.fenceReadsPerSecond());
     this.commits =
         new CommitService(
             context,
@@ -102,10 +114,17 @@ public final class Origin implements ConnectionHandler {
             database,
             gate,
             subscriptions,
+            throttle,
             membershipPublisher::loadMembershipIfWritten,
             commits::hasPendingCommits,
             settings);
-    this.heartbeats = new HeartbeatSource(context, database, gate, subscriptions);
+    this.heartbeats =
+        new HeartbeatSource(
+            context,
+            database,
+            gate,
+            subscriptions,
+            new DeleteSender(context, database, recordBudget, throttle, control::getMembership));
     this.promotionHint = new ControlMessage.NodeStarted(context.getNodeId(), /* spreadMillis= */ 1);
     Metrics metrics = context.getMetrics();
     metrics.registerGauge("applied_position", () -> (double) state.position());
@@ -169,6 +188,7 @@ public final class Origin implements ConnectionHandler {
   public void onMessage(Connection connection, Message message) {
     switch (message) {
       case OriginMessage.ReadRequest request -> reads.readRows(connection, request);
+      case OriginMessage.FenceRequest request -> fences.serveRequest(connection, request);
       case OriginMessage.CommitRequest request -> commits.commitTransaction(connection, request);
       case OriginMessage.PermitRequest request -> commits.drawPermits(connection, request);
       case OriginMessage.ReloadPolicyRequest request -> reloadPolicy(connection, request.callId());

@@ -50,6 +50,7 @@ final class OutboxFeed {
       Database database,
       RequestGate gate,
       SubscriptionTable table,
+      OutboxThrottle throttle,
       Consumer<OutboxBatch> batchListener,
       BooleanSupplier commitsPending,
       OriginSettings settings) {
@@ -57,7 +58,7 @@ final class OutboxFeed {
     this.database = database;
     this.gate = gate;
     this.table = table;
-    this.throttle = new OutboxThrottle(context);
+    this.throttle = throttle;
     this.batchListener = batchListener;
     this.commitsPending = commitsPending;
     this.maxBatchRecordCount = settings.maxBatchRecordCount();

@@ -18,7 +18,7 @@ final class OutboxThrottle {
   private static final double BURST_SECONDS = 0.05;
 
   private final NodeContext context;
-  // The highest position that any relay is known to have received.
+
   private long ceiling;
   // Negative after a position with more records than the credit, since positions are never split.
   private double credit;
@@ -27,6 +27,11 @@ final class OutboxThrottle {
   OutboxThrottle(NodeContext context) {
     this.context = context;
     this.creditedAtNanos = context.getClock().readNanos();
+  }
+
+  /** Returns the highest position that any relay is known to have received. */
+  long getCeiling() {
+    return ceiling;
   }
 
   void raiseCeiling(long position) {
@@ -39,19 +44,35 @@ final class OutboxThrottle {
 
   /** Returns the longest prefix of {@code batch} that a relay may receive now. */
   OutboxBatch limitBatch(OutboxBatch batch) {
+    OutboxBatch prefix = updateCredit() ? chargePrefix(batch) : batch;
+    raiseCeiling(prefix.completeThrough());
+    return prefix;
+  }
+
+  /** Returns how many records may go straight to cache nodes now. */
+  int countDirectRecords() {
+    return throttlesAllPaths() && updateCredit() ? (int) Math.max(0, credit) : Integer.MAX_VALUE;
+  }
+
+  void chargeDirectRecords(int recordCount) {
+    if (throttlesAllPaths()) {
+      credit -= recordCount;
+    }
+  }
+
+  private boolean throttlesAllPaths() {
+    return Boolean.TRUE.equals(context.getFaults().throttlesAllPaths());
+  }
+
+  /** Returns whether a limit is in force. */
+  private boolean updateCredit() {
     double rate = context.getFaults().outboxRecordsPerSecond();
     long nowNanos = context.getClock().readNanos();
     double elapsedSeconds = (double) (nowNanos - creditedAtNanos) / 1e9;
     creditedAtNanos = nowNanos;
-    OutboxBatch prefix = batch;
-    if (rate == InjectedFaults.UNTHROTTLED) {
-      credit = 0;
-    } else {
-      credit = Math.min(rate * BURST_SECONDS, credit + rate * elapsedSeconds);
-      prefix = chargePrefix(batch);
-    }
-    raiseCeiling(prefix.completeThrough());
-    return prefix;
+    boolean throttled = rate != InjectedFaults.UNTHROTTLED;
+    credit = throttled ? Math.min(rate * BURST_SECONDS, credit + rate * elapsedSeconds) : 0;
+    return throttled;
   }
 
   private OutboxBatch chargePrefix(OutboxBatch batch) {

@@ -3,6 +3,7 @@ package dev.fencecache.simulatedruntime.database;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Fences;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
@@ -142,6 +143,22 @@ public final class SimulatedDatabase implements Database {
   }
 
   @Override
+  public void readFences(List<Key> keys, long after, Callback<Fences> callback) {
+    long[] positions = new long[keys.size()];
+    for (int index = 0; index < positions.length; index++) {
+      CommittedWrite write = history.findLastWrite(keys.get(index), state.position());
+      positions[index] = Math.max(after, write == null ? 0 : write.position());
+    }
+    delayCallback(callback)
+        .onSuccess(new Fences(new LogPosition(state.historyId(), state.position()), positions));
+  }
+
+  @Override
+  public boolean hasOutboxCopy() {
+    return group.getModel() == PositionModel.BATCHED;
+  }
+
+  @Override
   public void findReplayPosition(Duration age, Callback<LogPosition> callback) {
     delayCallback(callback).onSuccess(new LogPosition(state.historyId(), getTruncatedThrough()));
   }
@@ -176,7 +193,7 @@ public final class SimulatedDatabase implements Database {
     } else if (records.size() < throughSequence - afterSequence
         || records.get(0).position() <= getTruncatedThrough()) {
       failCall(callback, ErrorCode.TRUNCATED);
-    } else if (!chargeReads(lastWrites.size())) {
+    } else if (!hasOutboxCopy() && !chargeReads(lastWrites.size())) {
       failCall(callback, ErrorCode.OVERLOADED);
     } else {
       delayCallback(callback).onSuccess(lastWrites);

@@ -1,5 +1,6 @@
 package dev.fencecache.simulator.check;
 
+import dev.fencecache.core.data.Fences;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.SlotSet;
@@ -8,6 +9,7 @@ import dev.fencecache.core.message.FeedMessage.Segment;
 import dev.fencecache.simulatedruntime.database.CommittedWrite;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Checks that a message that covers a range of positions invalidates every write in that range. */
@@ -40,6 +42,18 @@ public final class RangeChecker {
             && Arrays.binarySearch(range.slots(), write.key().getSlot()) >= 0) {
           throw createViolation(sourceId, write, range.after(), range.through());
         }
+      }
+    }
+  }
+
+  /** Checks the primary's fences of {@code keys}. */
+  public void checkFences(String sourceId, List<Key> keys, Fences fences) {
+    long through = fences.through().position();
+    for (int index = 0; index < keys.size(); index++) {
+      CommittedWrite write =
+          answers.getHistory(fences.through().historyId()).findLastWrite(keys.get(index), through);
+      if (write != null && write.position() > fences.positions()[index]) {
+        throw createViolation(sourceId, write, fences.positions()[index], through);
       }
     }
   }

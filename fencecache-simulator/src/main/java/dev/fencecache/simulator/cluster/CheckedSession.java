@@ -135,6 +135,11 @@ public final class CheckedSession {
 
   /** Requires later reads to reflect every write that has been committed so far. */
   public void observeCommits() {
+    observeCommits(List.of(), () -> {});
+  }
+
+  /** The same with a probe that names {@code keys}; {@code nextAction} follows its success. */
+  public void observeCommits(List<Key> keys, Runnable nextAction) {
     long startedAtNanos = network.getNowNanos();
     var call = new PendingCall();
     var receiver =
@@ -143,6 +148,7 @@ public final class CheckedSession {
           public void onResult(LogPosition position) {
             checker.recordObservation(startedAtNanos);
             call.complete();
+            nextAction.run();
           }
 
           @Override
@@ -151,7 +157,7 @@ public final class CheckedSession {
             call.complete();
           }
         };
-    client.getEngine().observeCommits(state, receiver);
+    client.getEngine().observeCommits(state, keys, 0, receiver);
   }
 
   private void recordError(FenceCacheException error) {

@@ -44,6 +44,11 @@ public record ClusterPlan(
         database, shape, maxDatabaseLatency, store, origin, relay, cache, newClient);
   }
 
+  public ClusterPlan withOrigin(OriginSettings newOrigin) {
+    return new ClusterPlan(
+        database, shape, maxDatabaseLatency, store, newOrigin, relay, cache, client);
+  }
+
   public ClusterPlan withCache(CacheSettings newCache) {
     return new ClusterPlan(
         database, shape, maxDatabaseLatency, store, origin, relay, newCache, client);

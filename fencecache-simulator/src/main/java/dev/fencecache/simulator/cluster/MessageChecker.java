@@ -42,6 +42,12 @@ final class MessageChecker implements UnreliableLinks.Interceptor {
           interceptMessage(senderId, receiverId, request.get());
       case OriginMessage.ReadRequest read ->
           recordRequest(new CallId(senderId, receiverId, read.callId()), read.keys());
+      case OriginMessage.FenceRequest request ->
+          recordRequest(new CallId(senderId, receiverId, request.callId()), request.keys());
+      case OriginMessage.FenceReply reply ->
+          requestedKeys
+              .getOrDefault(new CallId(receiverId, senderId, reply.callId()), Optional.empty())
+              .ifPresent(keys -> ranges.checkFences(senderId, keys, reply.fences()));
       case CacheMessage.Hit hit ->
           checkReply(new CallId(receiverId, senderId, hit.callId()), 0, hit.answer());
       case OriginMessage.ReadReply reply -> {

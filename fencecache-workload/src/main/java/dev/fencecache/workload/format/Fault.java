@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A fault in force from {@code startMicros} until {@code endMicros}.
  *
  * @param peer the other side of a partition
+ * @param allPaths whether a throttle also caps the records that the origin sends to cache nodes
  * @param amount milliseconds of delay, lag or clock offset, or records per second of a throttle
  */
 public record Fault(
@@ -17,6 +18,7 @@ public record Fault(
     @Nullable Selector peer,
     boolean oneWay,
     boolean wipe,
+    boolean allPaths,
     double amount) {
 
   /**

@@ -29,6 +29,7 @@ record FaultFields(
     @Nullable Long delayMs,
     @Nullable Double lagS,
     @Nullable Double recordsPerS,
+    @Nullable Boolean allPaths,
     @Nullable Long offsetMs) {
   private static final long MAX_CLOCK_OFFSET_MILLIS = Duration.ofDays(36_500).toMillis();
 
@@ -49,6 +50,11 @@ record FaultFields(
         type == Kind.INVALIDATION_THROTTLE,
         "with type invalidation_throttle");
     checkRange("records_per_s", recordsPerS, 0, MAX_RATE);
+    checkSupport(
+        "all_paths",
+        allPaths,
+        type == Kind.INVALIDATION_THROTTLE,
+        "with type invalidation_throttle");
     checkPresence("offset_ms", offsetMs, type == Kind.CLOCK_STEP, "with type clock_step");
     checkRange("offset_ms", offsetMs, -MAX_CLOCK_OFFSET_MILLIS, MAX_CLOCK_OFFSET_MILLIS);
     TargetRole requiredRole =
@@ -130,6 +136,7 @@ record FaultFields(
         peerFields == null ? null : parseAtPath("peer", () -> peerFields.toSelector(topology)),
         Boolean.TRUE.equals(oneWay),
         wipes,
+        Boolean.TRUE.equals(allPaths),
         switch (type) {
           case NETWORK_DELAY -> Objects.requireNonNull(delayMs).doubleValue();
           case REPLICA_LAG -> Objects.requireNonNull(lagS) * 1000;

@@ -138,7 +138,8 @@ public final class ProcessSupervisor {
         Math.round(streamAmounts(Fault.Kind.NETWORK_DELAY).sum()),
         Math.round(streamAmounts(Fault.Kind.CLOCK_STEP).sum()),
         Math.round(streamAmounts(Fault.Kind.REPLICA_LAG).max().orElse(0)),
-        streamAmounts(Fault.Kind.INVALIDATION_THROTTLE).min().orElse(InjectedFaults.UNTHROTTLED));
+        streamAmounts(Fault.Kind.INVALIDATION_THROTTLE).min().orElse(InjectedFaults.UNTHROTTLED),
+        effects.stream().anyMatch(effect -> effect.fault().allPaths()));
   }
 
   private DoubleStream streamAmounts(Fault.Kind kind) {

@@ -42,7 +42,7 @@ class ProcessSupervisorTest {
   private static Effect createEffect(Fault.Kind kind) {
     var target = new Selector(TargetRole.CACHE, 0, 1);
     return new Effect(
-        0, new Fault(kind, target, 1_000_000, 2_000_000, null, false, false, 0), List.of());
+        0, new Fault(kind, target, 1_000_000, 2_000_000, null, false, false, false, 0), List.of());
   }
 
   private final class RecordingProcess implements ManagedProcess {

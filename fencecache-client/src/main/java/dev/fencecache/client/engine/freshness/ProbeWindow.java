@@ -139,7 +139,7 @@ public final class ProbeWindow {
   }
 
   /** Returns a position that every staleness floor of this window has reached. */
-  long getOldestPosition() {
+  public long getOldestPosition() {
     return samples.length == 0 ? 0 : samples[0].position();
   }
 

@@ -130,14 +130,18 @@ public final class Prober {
         nextSequence++, context.getClock().readNanos(), context.getClock().readWallMillis());
   }
 
-  /** Records the probe of a read, unless the primary had a membership that this client lacks. */
-  public void recordReadProbe(Ticket ticket, LogPosition result, long settingsHash) {
+  /**
+   * Records the probe of a read, unless the primary had settings that this client lacks. Returns
+   * whether the result is in the current history and has these settings.
+   */
+  public boolean recordReadProbe(Ticket ticket, LogPosition result, long settingsHash) {
     if (settingsHash == SharedSettings.NO_HASH
         || settingsHash == source.getPrimarySettings().hash()) {
       recordProbe(ticket, result);
-    } else {
-      requestProbe();
+      return ticket.sequence() >= firstSequenceOfHistory && result.historyId() == window.historyId;
     }
+    requestProbe();
+    return false;
   }
 
   /** Records the result of the probe that was sent after {@code ticket} was issued. */

@@ -8,7 +8,7 @@ import dev.fencecache.core.data.LogPosition;
 import org.jspecify.annotations.Nullable;
 
 /** Obtains a position that reads may use as a floor: a token's, once verified, or a new probe's. */
-public final class ProbeOperation extends Operation {
+public class ProbeOperation extends Operation {
   private final @Nullable LogPosition tokenFloor;
   private final ResultCallback<LogPosition> callback;
 
@@ -33,11 +33,16 @@ public final class ProbeOperation extends Operation {
     LogPosition floor = tokenFloor == null ? ownProbe : tokenFloor;
     LogPosition result = floor == null ? null : window.lineage.translatePosition(floor);
     if (result == null) {
-      awaitProbe();
+      requestProbe();
     } else if (tryFinish()) {
       session.raiseBaseFloor(result);
       callback.onResult(result);
     }
+  }
+
+  /** Resumes the operation after a probe that is sent from now on. */
+  protected void requestProbe() {
+    awaitProbe();
   }
 
   @Override

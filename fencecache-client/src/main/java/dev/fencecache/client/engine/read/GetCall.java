@@ -67,17 +67,19 @@ final class GetCall extends Call {
   private boolean isAwaitingStream() {
     return priority == ReadPriority.HIGH
         && floor.position() == read.estimateSharedFloor()
+        && !read.isWrittenAt(floor)
         && (reader.prober.getWindow().estimateLagNanos(floor.position() - 1, sentAtNanos)
                 < CacheMessage.StreamWait.MAX_NANOS
             || (reader.router.isPrimaryOverloaded(sentAtNanos)
                 && !reader.router.isReplicaLikelyToMeet(floor.position(), sentAtNanos)));
   }
 
-  /** In a backlog, a replica with spare capacity answers sooner. The wait goes on in any case. */
+  /** The key's fence, or in a backlog a replica, answers sooner. The wait goes on in any case. */
   @Override
   protected void onStreamWait() {
     heldForStream = true;
     if (!read.isFinished()
+        && !read.tryRequestFence()
         && reader.streamDelay.isBacklogLikely()
         && reader.router.isReplicaLikelyToMeet(floor.position(), reader.clock.readNanos())) {
       Callback<OriginRead.Result> receiver =

@@ -54,6 +54,9 @@ final class ReadOperation extends RoutedOperation {
   // would otherwise reject every answer.
   private @Nullable LogPosition firstFloor;
   private @Nullable List<ReadOperation> followers;
+  private @Nullable KeyFence fence;
+  private boolean fenceRequested;
+  private boolean fencePending;
   private boolean leading;
 
   private int rejectionCount;
@@ -111,6 +114,15 @@ final class ReadOperation extends RoutedOperation {
       return;
     }
     ReadPriority priority = sessionFloor > stalenessFloor ? ReadPriority.HIGH : ReadPriority.NORMAL;
+    if (priority == ReadPriority.HIGH && tryAwaitFence(floor)) {
+      return;
+    }
+    if (fence != null) {
+      if (tryAnswerThroughFence(fence)) {
+        return;
+      }
+      floor = fence.lowerFloor(floor);
+    }
     cacheWaitLimited = priority == ReadPriority.NORMAL && reader.refusalRate.isRefusalLikely();
     long cacheWaitNanos =
         cacheWaitLimited ? startedAtNanos + OVERLOADED_CACHE_WAIT_NANOS - clock.readNanos() : 0;
@@ -128,6 +140,62 @@ final class ReadOperation extends RoutedOperation {
     } else if (!directReadPending && !tryFallBackOnNearCache()) {
       bypassCacheNodes(floor, priority);
     }
+  }
+
+  /**
+   * A floor that applies to many keys says little about this one, so its fence is probably lower.
+   */
+  private boolean tryAwaitFence(LogPosition floor) {
+    if (!fenceRequested && pendingAttemptCount == 0 && floor.position() == estimateSharedFloor()) {
+      fence = reader.fences.takeProbedFence(key, floor);
+      fenceRequested = fence != null;
+      return reader.fences.isAheadOfCaches(floor) && tryRequestFence();
+    }
+    return fencePending;
+  }
+
+  /** Returns whether the read resumes with the primary's reply. It asks at most once. */
+  boolean tryRequestFence() {
+    if (fenceRequested || !reader.fences.tryRequestFence(this)) {
+      return false;
+    }
+    fenceRequested = true;
+    fencePending = true;
+    return true;
+  }
+
+  /** Resumes the read; {@code newFence} is null if the primary has not supplied one. */
+  void handleFence(@Nullable KeyFence newFence) {
+    fence = newFence;
+    fencePending = false;
+    if (newFence != null) {
+      forgetTriedNodes();
+    }
+    if (newFence != null || pendingAttemptCount == 0) {
+      resume();
+    }
+  }
+
+  /** Returns whether the key is known to have been written at {@code floor}. */
+  boolean isWrittenAt(LogPosition floor) {
+    return fence != null && fence.reachesFloor(floor) && fence.position() == floor.position();
+  }
+
+  private boolean tryAnswerThroughFence(KeyFence keyFence) {
+    Answer stored = reader.nearCache.findAnswer(key);
+    if (stored == null) {
+      return false;
+    }
+    Answer answer = keyFence.extendAnswer(stored);
+    FreshAnswer fresh = reader.rule.accept(session, key, answer, requirement, ownProbe, firstFloor);
+    if (fresh == null || !tryFinish()) {
+      return false;
+    }
+    reader.counters.nearCacheHits.increment();
+    reader.nearCache.offerAnswer(key, answer);
+    takeFollowers().forEach(ReadOperation::resume);
+    callback.onAnswer(fresh);
+    return true;
   }
 
   private void sendGet(Peer target, LogPosition floor, ReadPriority priority) {
@@ -245,11 +313,12 @@ final class ReadOperation extends RoutedOperation {
   }
 
   /**
-   * Returns {@code answer} to the caller if it passes the freshness rule, and retries if not.
+   * Returns {@code received} to the caller if it passes the freshness rule, and retries if not.
    *
    * @param cacheNode the node that had the answer, or null if it came from an origin
    */
-  void offerAnswer(Answer answer, @Nullable Peer cacheNode) {
+  void offerAnswer(Answer received, @Nullable Peer cacheNode) {
+    Answer answer = fence == null ? received : fence.extendAnswer(received);
     takeFollowers().forEach(follower -> follower.offerAnswer(answer, cacheNode));
     reader.refusalRate.recordRead(/* refused= */ false);
     if (isFinished()) {
@@ -354,6 +423,7 @@ final class ReadOperation extends RoutedOperation {
   }
 
   void handleHit(Answer answer, Peer cacheNode) {
+    reader.fences.recordHit(answer);
     pendingAttemptCount--;
     offerAnswer(answer, cacheNode);
   }

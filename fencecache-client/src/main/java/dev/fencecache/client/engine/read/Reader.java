@@ -36,6 +36,7 @@ public final class Reader {
   final ClientCounters counters;
   final Revalidator revalidator;
   final BypassReads bypassReads;
+  final FenceReader fences;
   final LargeKeys largeKeys = new LargeKeys();
   // The read that is transferring each large value.
   final Map<Key, ReadOperation> leadingReads = new HashMap<>();
@@ -62,6 +63,7 @@ public final class Reader {
 
     clock = context.getClock();
     revalidator = new Revalidator(context, prober, origins, counters);
+    fences = new FenceReader(context, prober, router);
     bypassReads = new BypassReads(context, origins, counters);
   }
 

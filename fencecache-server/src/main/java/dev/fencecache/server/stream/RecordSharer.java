@@ -1,4 +1,4 @@
-package dev.fencecache.server.cache;
+package dev.fencecache.server.stream;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
@@ -16,7 +16,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the records that this node has read to the other nodes that track their slots. */
-final class RecordSharer {
+public final class RecordSharer {
   private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();
 
   private final NodeContext context;
@@ -24,18 +24,18 @@ final class RecordSharer {
   private Placement placement;
   private @Nullable Timer idleTimer;
 
-  RecordSharer(NodeContext context, Membership membership) {
+  public RecordSharer(NodeContext context, Membership membership) {
     this.context = context;
     placement = Placement.of(membership);
   }
 
-  void updateMembership(Membership membership) {
+  public void updateMembership(Membership membership) {
     placement = Placement.of(membership);
     closeLinks();
   }
 
   /** A node that misses the message reads the records itself. */
-  void shareRecords(long historyId, List<SlotRecords> results) {
+  public void shareRecords(long historyId, List<SlotRecords> results) {
     var resultsByNode = new LinkedHashMap<Member, List<SlotRecords>>();
     for (SlotRecords result : results) {
       for (Member node : placement.listTrackers(result.getSlot())) {
@@ -53,7 +53,7 @@ final class RecordSharer {
     idleTimer = context.schedule(IDLE_TIMEOUT_NANOS, this::closeLinks);
   }
 
-  void closeLinks() {
+  public void closeLinks() {
     links.values().forEach(PeerLink::close);
     links.clear();
   }
