@@ -165,11 +165,6 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   }
 
   @Override
-  public boolean hasOutboxCopy() {
-    return true;
-  }
-
-  @Override
   public void refreshState() {
     pollInstance();
   }

@@ -3,6 +3,8 @@ package dev.fencecache.postgres.local;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * data. Thread-safe.
  */
 public final class LocalServer implements AutoCloseable {
+  public static final Path DEFAULT_PARENT_DIRECTORY = Path.of(System.getProperty("java.io.tmpdir"));
+
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   // A new server has no WAL segments to recycle, and commits wait while it creates one.
@@ -47,11 +51,12 @@ public final class LocalServer implements AutoCloseable {
   private final Path directory;
   private @Nullable Process process;
 
-  private LocalServer(ProcessStarter starter, int port, String password) throws IOException {
+  private LocalServer(ProcessStarter starter, int port, String password, Path parentDirectory)
+      throws IOException {
     this.starter = starter;
     this.port = port;
     this.password = password;
-    this.directory = Programs.createDirectory();
+    this.directory = Programs.createDirectory(parentDirectory);
   }
 
   /**
@@ -78,7 +83,7 @@ public final class LocalServer implements AutoCloseable {
       String password,
       int walSegmentMebibytes)
       throws IOException {
-    var server = new LocalServer(starter, port, password);
+    var server = new LocalServer(starter, port, password, DEFAULT_PARENT_DIRECTORY);
     Files.writeString(server.directory.resolve("password"), server.password);
     server.runProgram(
         "initdb",
@@ -98,16 +103,17 @@ public final class LocalServer implements AutoCloseable {
 
   /** Creates an asynchronous standby of this running server. The standby is not started. */
   public LocalServer createStandby(int standbyPort) throws IOException {
+    return createStandby(standbyPort, DEFAULT_PARENT_DIRECTORY);
+  }
+
+  /** Like the other form, with the standby's files under {@code parentDirectory}. */
+  public LocalServer createStandby(int standbyPort, Path parentDirectory) throws IOException {
     // An earlier standby can have had this port.
     runSql(
         "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = 'standby_%s'"
             .formatted(standbyPort));
-    return createStandby(
-        starter,
-        InetSocketAddress.createUnresolved("127.0.0.1", port),
-        standbyPort,
-        password,
-        "standby_" + standbyPort);
+    return new LocalServer(starter, standbyPort, password, parentDirectory)
+        .copyFrom(InetSocketAddress.createUnresolved("127.0.0.1", port), "standby_" + standbyPort);
   }
 
   /** Like the other form, for a {@code source} that can be on another machine. */
@@ -118,19 +124,44 @@ public final class LocalServer implements AutoCloseable {
       String password,
       String slotName)
       throws IOException {
-    var standby = new LocalServer(starter, standbyPort, password);
-    standby.runProgram(
+    return new LocalServer(starter, standbyPort, password, DEFAULT_PARENT_DIRECTORY)
+        .copyFrom(source, slotName);
+  }
+
+  /** Creates {@code byteCount} of WAL segments for reuse, before a primary's first start. */
+  public void preallocateWal(long byteCount) throws IOException {
+    Path walDirectory = directory.resolve("data/pg_wal");
+    Path firstSegment = walDirectory.resolve("000000010000000000000001");
+    long segmentBytes = Files.size(firstSegment);
+    long segmentsPerGroup = (1L << 32) / segmentBytes;
+    ByteBuffer zeros = ByteBuffer.allocateDirect((int) segmentBytes);
+    for (long number = 2; number <= byteCount / segmentBytes; number++) {
+      Path segment =
+          walDirectory.resolve(
+              "%08X%08X%08X".formatted(1, number / segmentsPerGroup, number % segmentsPerGroup));
+      try (var channel =
+          FileChannel.open(segment, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+        for (zeros.clear(); zeros.hasRemaining(); ) {
+          channel.write(zeros);
+        }
+      }
+      Files.setOwner(segment, Files.getOwner(firstSegment));
+    }
+  }
+
+  private LocalServer copyFrom(InetSocketAddress source, String slotName) {
+    runProgram(
         "pg_basebackup",
         "--host=" + source.getHostString(),
         "--port=" + source.getPort(),
-        "--pgdata=" + standby.directory.resolve("data"),
+        "--pgdata=" + directory.resolve("data"),
         "--write-recovery-conf",
         "--create-slot",
         "--slot=" + slotName,
         "--checkpoint=fast",
         "--no-manifest",
         "--no-sync");
-    return standby;
+    return this;
   }
 
   /** Returns the directory that holds {@code data} and {@code server.log}. */

@@ -74,8 +74,8 @@ public final class Programs {
   }
 
   /** Creates a temporary directory that only the user of the programs can enter. */
-  static Path createDirectory() throws IOException {
-    Path directory = Files.createTempDirectory("fencecache-postgres-");
+  static Path createDirectory(Path parentDirectory) throws IOException {
+    Path directory = Files.createTempDirectory(parentDirectory, "fencecache-postgres-");
     return IS_ROOT ? Files.setAttribute(directory, "unix:uid", NOBODY_ID) : directory;
   }
 

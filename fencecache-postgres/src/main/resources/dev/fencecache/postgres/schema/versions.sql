@@ -55,13 +55,20 @@ BEGIN
             FROM fencecache.summarize_writes(written_key));
 END $$;
 
--- Returns the version that a table's key will have once the calling transaction, which has written it
--- at READ COMMITTED, commits. There is no row between a crash or promotion and the new history's start.
-CREATE OR REPLACE FUNCTION fencecache.find_write_version(written_key text)
-RETURNS TABLE (history_id bigint, version bigint) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-  SELECT history_id, fencecache.get_version(t, written_key)
-    FROM fencecache.crash_marker, fencecache.cached_table t WHERE starts_with(written_key, key_prefix)
-$$;
+-- Returns, in order, the version that each key of a table will have once the calling transaction,
+-- which has written it at READ COMMITTED, commits. There is no row between a crash or promotion and
+-- the new history's start.
+CREATE OR REPLACE FUNCTION fencecache.find_write_version(VARIADIC written_keys text[])
+RETURNS TABLE (history_id bigint, version bigint) LANGUAGE plpgsql STABLE
+SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off
+SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  RETURN QUERY
+    SELECT marker.history_id, fencecache.compute_version(t, s.write_number) + s.write_count
+      FROM fencecache.crash_marker marker, unnest(written_keys) WITH ORDINALITY written (key, index),
+           fencecache.cached_table t, fencecache.summarize_writes(written.key) s
+     WHERE starts_with(written.key, t.key_prefix) ORDER BY written.index;
+END $$;
 
 CREATE OR REPLACE FUNCTION fencecache.get_clock_version() RETURNS bigint LANGUAGE sql AS $$
   SELECT (extract(epoch FROM clock_timestamp() - '2025-01-01Z') * 1e6)::bigint

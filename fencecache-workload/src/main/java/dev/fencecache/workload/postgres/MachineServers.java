@@ -147,13 +147,17 @@ public final class MachineServers implements DatabaseServers {
 
   private void startPrimary(Workload workload, List<String> originIds)
       throws IOException, SQLException {
+    ServerSizes sizes =
+        ServerSizes.selectSizes(new Table(workload).computeByteCount(), /* localServerCount= */ 1);
     LocalServer server =
         LocalServer.createPrimary(
             OwnedProcesses::start,
             findAddress(deployment, originIds.getFirst()).getPort(),
-            ServerGroup.createSettings(originIds.size(), SqlWriter.countAllConnections(workload)),
+            ServerGroup.createSettings(
+                sizes, originIds.size(), SqlWriter.countAllConnections(workload)),
             deployment.secrets().readSecret(PASSWORD_SECRET),
             ServerGroup.WAL_SEGMENT_MEBIBYTES);
+    sizes.prepareWal(server);
     startServer(originIds.getFirst(), server);
     try (Connection connection = server.openConnection()) {
       WorkloadSchema.selectSchema(workload, true).createTables(connection, new Table(workload));

@@ -29,7 +29,8 @@ public final class PostgresWorkloadDatabase implements WorkloadDatabase {
   public PostgresWorkloadDatabase(Workload workload, boolean installed) {
     this.installed = installed;
     this.workload = workload;
-    this.group = new ServerGroup(workload.topology().replicaCount());
+    this.group =
+        new ServerGroup(workload.topology().replicaCount(), new Table(workload).computeByteCount());
   }
 
   @Override

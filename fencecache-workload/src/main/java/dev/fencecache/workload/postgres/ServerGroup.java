@@ -15,11 +15,14 @@ import dev.fencecache.workload.format.Fault;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.process.PackageInstaller;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
 
 /** A local PostgreSQL primary and its asynchronous standbys, which end with this process. */
 public final class ServerGroup implements AutoCloseable {
@@ -28,22 +31,23 @@ public final class ServerGroup implements AutoCloseable {
 
   private static final List<String> SETTINGS =
       List.of(
-          "shared_buffers = 1GB",
           "fsync = on",
           "full_page_writes = on",
-          // Keeps the segments of the initial load for reuse; commits wait while one is created.
-          "min_wal_size = 2GB",
-          "max_wal_size = 2GB",
-          "max_slot_wal_keep_size = 8GB",
           "hot_standby_feedback = on",
           // Feedback must arrive while a standby delays its replay.
           "wal_receiver_status_interval = 1s",
           "wal_retrieve_retry_interval = 200ms");
 
   private final PortReservation ports;
+  private final ServerSizes sizes;
   private final List<LocalServer> servers = new CopyOnWriteArrayList<>();
 
   public ServerGroup(int standbyCount) {
+    this(standbyCount, /* tableBytes= */ 0);
+  }
+
+  ServerGroup(int standbyCount, long tableBytes) {
+    sizes = ServerSizes.selectSizes(tableBytes, 1 + standbyCount);
     installPostgres();
     ports = PortReservation.reserve(1 + standbyCount);
     // Deletes the data directories after Ctrl-C too.
@@ -63,8 +67,9 @@ public final class ServerGroup implements AutoCloseable {
   }
 
   /** Returns the lines of {@code postgresql.conf} for a group of {@code serverCount} servers. */
-  static List<String> createSettings(int serverCount, int extraConnectionCount) {
+  static List<String> createSettings(ServerSizes sizes, int serverCount, int extraConnectionCount) {
     var settings = new ArrayList<>(SETTINGS);
+    settings.addAll(sizes.listSettings());
     settings.add("max_connections = " + (100 + extraConnectionCount));
     settings.add("max_wal_senders = " + 2 * serverCount);
     settings.add("max_replication_slots = " + 2 * serverCount);
@@ -76,24 +81,48 @@ public final class ServerGroup implements AutoCloseable {
         LocalServer.createPrimary(
             OwnedProcesses::start,
             ports.getPorts().getFirst(),
-            createSettings(ports.getPorts().size(), extraConnectionCount),
+            createSettings(sizes, ports.getPorts().size(), extraConnectionCount),
             UUID.randomUUID().toString(),
             WAL_SEGMENT_MEBIBYTES));
+    sizes.prepareWal(servers.getFirst());
     servers.getFirst().start();
     return servers.getFirst();
   }
 
   synchronized void startStandbys() throws IOException {
-    for (int port : ports.getPorts().subList(1, ports.getPorts().size())) {
-      servers.add(servers.getFirst().createStandby(port));
-      servers.getLast().start();
+    List<Integer> standbyPorts = ports.getPorts().subList(1, ports.getPorts().size());
+    Path directory = sizes.selectStandbyDirectory(standbyPorts.size());
+    List<CompletableFuture<LocalServer>> copies;
+    try (var executor = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().factory())) {
+      copies =
+          standbyPorts.stream()
+              .map(
+                  port ->
+                      CompletableFuture.supplyAsync(() -> copyPrimary(port, directory), executor))
+              .toList();
+    }
+    // Every copy must be closed, even if another has failed.
+    copies.stream()
+        .filter(copy -> !copy.isCompletedExceptionally())
+        .forEach(copy -> servers.add(copy.join()));
+    copies.forEach(copy -> copy.join().launch());
+    for (LocalServer standby : servers.subList(1, servers.size())) {
+      standby.start();
       // Real standbys have their own disks. Here, their flushes would delay the primary's.
-      servers.getLast().changeSetting("fsync", "off");
+      standby.changeSetting("fsync", "off");
       // All of them would zero-fill their next WAL segment at the same moment.
-      servers.getLast().changeSetting("wal_init_zero", "off");
+      standby.changeSetting("wal_init_zero", "off");
     }
     // Otherwise the kernel would write the copies back during the first measurements.
     servers.forEach(server -> server.runProgram("initdb", "--sync-only"));
+  }
+
+  private LocalServer copyPrimary(int port, Path directory) {
+    try {
+      return servers.getFirst().createStandby(port, directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Makes commits through fencecache, but not plain SQL, survive any standby's promotion. */

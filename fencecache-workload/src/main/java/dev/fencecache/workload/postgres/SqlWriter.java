@@ -13,11 +13,12 @@ import dev.fencecache.workload.traffic.Request;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Writes rows in plain SQL, as a program that does not know about the cache would. Thread-safe. */
 public final class SqlWriter implements TransactionWriter {
@@ -33,8 +34,10 @@ public final class SqlWriter implements TransactionWriter {
   private final Duration timeout;
   private final RowScheduler scheduler;
 
-  @SuppressWarnings("ThreadLocalUsage") // The threads belong to this writer.
-  private final ThreadLocal<@Nullable Session> sessions = new ThreadLocal<>();
+  // Most recently used first, as in the usual pools, so that few backends do most of the work.
+  private final Deque<Session> idleSessions = new ConcurrentLinkedDeque<>();
+  // The first writes open every connection, so that no later burst waits for one.
+  private final AtomicInteger unopenedCount;
 
   // Rises when a connection is lost. The others are then opened anew, or each would fail one write.
   private final AtomicInteger generation = new AtomicInteger();
@@ -50,6 +53,7 @@ public final class SqlWriter implements TransactionWriter {
             ? () -> readPrimaryUrl(deployment.secrets())
             : () -> firstUrl;
     timeout = workload.getTimeout();
+    unopenedCount = new AtomicInteger(countClientConnections(workload));
     scheduler =
         new RowScheduler(
             Executors.newFixedThreadPool(
@@ -99,33 +103,35 @@ public final class SqlWriter implements TransactionWriter {
   private List<LogRecord.Row> runInSession(Request.Commit commit) throws SQLException {
     Session session = openSession();
     try {
-      return schema.commitRows(session.connection, commit);
+      List<LogRecord.Row> rows = schema.commitRows(session.connection, commit);
+      idleSessions.push(session);
+      return rows;
     } catch (SQLException e) {
       if (session.connection.isClosed()) {
         generation.compareAndSet(session.generation, session.generation + 1);
       }
-      sessions.remove();
+
       session.connection.close();
       throw e;
     }
   }
 
-  /** Returns the calling thread's session, which it replaces if it is outdated. */
+  /** Takes an idle session, which it replaces if it is outdated. */
   private Session openSession() throws SQLException {
     String url = urlSource.get();
     int currentGeneration = generation.get();
-    Session session = sessions.get();
+    Session session =
+        unopenedCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0
+            ? null
+            : idleSessions.poll();
     if (session != null) {
       if (session.url.equals(url) && session.generation == currentGeneration) {
         return session;
       }
-      sessions.remove();
+
       session.connection.close();
     }
-    session =
-        new Session(
-            url, currentGeneration, new JdbcUrl(url).openConnection(timeout.plusSeconds(1)));
-    sessions.set(session);
-    return session;
+    return new Session(
+        url, currentGeneration, new JdbcUrl(url).openConnection(timeout.plusSeconds(1)));
   }
 }

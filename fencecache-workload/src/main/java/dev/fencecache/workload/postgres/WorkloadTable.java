@@ -1,5 +1,6 @@
 package dev.fencecache.workload.postgres;
 
+import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.Installer;
@@ -15,14 +16,19 @@ import dev.fencecache.workload.traffic.Table;
 import dev.fencecache.workload.traffic.Values;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The SQL table that holds a workload's rows. A value is a {@code bytea} column, or the row's JSON
@@ -31,14 +37,11 @@ import java.util.stream.Stream;
 final class WorkloadTable implements WorkloadSchema {
   private static final int ROWS_PER_INSERT = 200;
 
+  private static final int LOADER_COUNT = 4;
+
   // For the checker only. It has no row between a crash or promotion and the new history's start.
-  // The placeholder is a relation "written" of full keys, numbered by "ordinality".
-  @SuppressWarnings("InlineFormatString")
   private static final String VERSION_QUERY =
-      """
-      SELECT found.history_id, found.version FROM %s, fencecache.find_write_version(written.key) found
-       ORDER BY written.ordinality;
-      """;
+      "SELECT history_id, version FROM fencecache.find_write_version(VARIADIC ?::text[]);";
 
   /** A column, with its content after a write. */
   private record Column(String name, String type, Function<RowWrite, Object> content) {}
@@ -112,16 +115,7 @@ final class WorkloadTable implements WorkloadSchema {
         connection,
         "CREATE TABLE item (%s, PRIMARY KEY (id))"
             .formatted(joinColumns(column -> column.name() + " " + column.type() + " NOT NULL")));
-    for (int firstId = 0; firstId < rows.getRowCount(); firstId += ROWS_PER_INSERT) {
-      List<RowWrite> writes =
-          IntStream.range(firstId, Math.min(firstId + ROWS_PER_INSERT, rows.getRowCount()))
-              .mapToObj(id -> new RowWrite(id, rows.computeInitialValueHash(id), false))
-              .toList();
-      Sql.runStatements(
-          connection,
-          arrayUpsert,
-          columns.stream().map(column -> createArray(column, writes)).toArray());
-    }
+    loadRows(new JdbcUrl(connection.getMetaData().getURL()), rows);
     if (installed) {
       new Installer(connection)
           .installTables(
@@ -162,11 +156,8 @@ final class WorkloadTable implements WorkloadSchema {
     }
     String[] keys =
         commit.rows().stream().map(write -> keyFormat.formatKey(write.id())).toArray(String[]::new);
-    parameters.add(singleRow ? keys[0] : keys);
-    statements.append(
-        VERSION_QUERY.formatted(
-            (singleRow ? "(SELECT ?::text, 1)" : "unnest(?::text[]) WITH ORDINALITY")
-                + " written (key, ordinality)"));
+    parameters.add(keys);
+    statements.append(VERSION_QUERY);
     List<Row> versions = Sql.queryRows(connection, statements + "COMMIT", parameters.toArray());
     if (versions.size() != keys.length) {
       throw new SQLException("the database has no current history");
@@ -175,6 +166,40 @@ final class WorkloadTable implements WorkloadSchema {
         commit,
         versions.getFirst().getLong("history_id"),
         index -> versions.get(index).getLong("version"));
+  }
+
+  private void loadRows(JdbcUrl url, Table rows) throws SQLException {
+    var nextId = new AtomicInteger();
+    var loaders = new ArrayList<Future<?>>();
+    try (var executor = Executors.newFixedThreadPool(LOADER_COUNT)) {
+      for (int index = 0; index < LOADER_COUNT; index++) {
+        loaders.add(executor.submit(() -> insertRows(url, rows, nextId)));
+      }
+    }
+    for (Future<?> loader : loaders) {
+      if (loader.state() == Future.State.FAILED) {
+        throw new SQLException(
+            "the rows were not loaded: " + loader.exceptionNow(), loader.exceptionNow());
+      }
+    }
+  }
+
+  private @Nullable Void insertRows(JdbcUrl url, Table rows, AtomicInteger nextId)
+      throws SQLException {
+    try (Connection connection = url.openConnection(Duration.ofMinutes(5))) {
+      Sql.runStatements(connection, "SET synchronous_commit = off");
+      for (int firstId; (firstId = nextId.getAndAdd(ROWS_PER_INSERT)) < rows.getRowCount(); ) {
+        List<RowWrite> writes =
+            IntStream.range(firstId, Math.min(firstId + ROWS_PER_INSERT, rows.getRowCount()))
+                .mapToObj(id -> new RowWrite(id, rows.computeInitialValueHash(id), false))
+                .toList();
+        Sql.runStatements(
+            connection,
+            arrayUpsert,
+            columns.stream().map(column -> createArray(column, writes)).toArray());
+      }
+    }
+    return null;
   }
 
   private static boolean isDelete(RowWrite write) {
