@@ -79,6 +79,7 @@ public final class ClientEngine {
     counters = new ClientCounters(context.getMetrics());
     deadlines = new DeadlineQueue(context);
     prober = new Prober(context, settings.probeInterval());
+    prober.setLocation(settings.location());
     rule = new FreshnessRule(clock, prober);
     router = new Router(context, deadlines, settings.minHedgeDelay(), settings.location());
     cacheUpdater = new CacheUpdater(clock, router);

@@ -26,6 +26,18 @@ final class CacheMessageCodec {
                 .writeObject(message.get(), ReadCodec::writeGet),
         in -> new CacheMessage.ForwardedGet(in.readString(), in.readLong(), ReadCodec.readGet(in)));
     codec.registerType(
+        108,
+        CacheMessage.SignedGet.class,
+        (out, message) -> ReadCodec.writeGet(out, message.get()),
+        in -> new CacheMessage.SignedGet(ReadCodec.readGet(in)));
+    codec.registerType(
+        109,
+        CacheMessage.SignedHit.class,
+        (out, message) ->
+            out.writeLong(message.callId())
+                .writeObject(message.answer(), DataCodec::writeSignedAnswer),
+        in -> new CacheMessage.SignedHit(in.readLong(), DataCodec.readSignedAnswer(in)));
+    codec.registerType(
         121,
         CacheMessage.LargeValue.class,
         (out, message) -> out.writeLong(message.callId()).writeInt(message.delayMillis()),

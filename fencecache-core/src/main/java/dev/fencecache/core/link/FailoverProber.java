@@ -1,5 +1,6 @@
 package dev.fencecache.core.link;
 
+import dev.fencecache.core.cluster.Location;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
@@ -18,22 +19,25 @@ import dev.fencecache.core.runtime.Timer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Obtains probes from other nodes, on connections that carry nothing else. A probe goes to the node
  * that answered last; after a failure or a short silence it also goes to one more tier of
  * candidates per round, and the first reply wins. A relay that answers a ping is probably waiting
- * for a slow primary, so it gets about a second before the primary is asked as well. Calls are
- * batched. Confined to the event loop.
+ * for a slow primary, so it gets about a second before the primary is asked as well. A relay in
+ * this process's zone is preferred while it answers within a round. Calls are batched. Confined to
+ * the event loop.
  */
 public final class FailoverProber implements ProbeSource {
   private static final long ROUND_NANOS = Duration.ofMillis(100).toNanos();
@@ -56,6 +60,8 @@ public final class FailoverProber implements ProbeSource {
   // that is, only if its request was sent after the caller arrived.
   private final Deque<Caller> callers = new ArrayDeque<>();
   private List<List<Member>> tiers = List.of();
+  private Location configuredLocation = Location.UNKNOWN;
+  private @Nullable Member localRelay;
   private @Nullable Member preferredMember;
   private @Nullable Timer roundTimer;
   private Runnable outageListener = () -> {};
@@ -129,21 +135,33 @@ public final class FailoverProber implements ProbeSource {
     return primarySettings;
   }
 
+  /** Sets the location that applies to later memberships in which this process has none. */
+  public void setLocation(Location location) {
+    configuredLocation = location;
+  }
+
   public void updateMembership(Membership membership) {
+    Location location = membership.findLocation(context.getNodeId(), configuredLocation);
     tiers =
         tierRoles.stream()
-            .map(role -> selectTier(membership, role))
+            .map(role -> selectTier(membership, role, location))
             .filter(tier -> !tier.isEmpty())
             .toList();
+    Member first = tiers.isEmpty() ? null : tiers.get(0).get(0);
+    localRelay =
+        first != null && first.role() == Role.RELAY && location.containsMember(first)
+            ? first
+            : null;
     closeCandidates(candidate -> !membership.members().contains(candidate.link.getMember()));
     if (preferredMember == null || !membership.members().contains(preferredMember)) {
-      preferredMember = tiers.isEmpty() ? null : tiers.get(0).get(0);
+      preferredMember = first;
     }
   }
 
   /** Closes the connections and fails the calls in progress and all later ones. */
   public void close() {
     preferredMember = null;
+    localRelay = null;
     tiers = List.of();
     closeCandidates(candidate -> true);
     failCallers(caller -> true, "the prober is closed");
@@ -169,16 +187,25 @@ public final class FailoverProber implements ProbeSource {
     }
   }
 
-  /** Returns every origin of a role, since only one can answer, or a sample of other nodes. */
-  private List<Member> selectTier(Membership membership, Role role) {
+  /**
+   * Returns every origin of a role, since only one can answer, or a sample of other nodes that
+   * starts in {@code location}.
+   */
+  private List<Member> selectTier(Membership membership, Role role, Location location) {
     List<Member> members = membership.getMembers(role);
     if (role == Role.PRIMARY_GROUP || role == Role.REPLICA || members.isEmpty()) {
       return members;
     }
-    int offset = context.getRandom().nextInt(members.size());
-    return IntStream.range(0, Math.min(SAMPLE_SIZE, members.size()))
-        .mapToObj(index -> members.get((offset + index) % members.size()))
-        .toList();
+    var ordered = new ArrayList<>(members);
+    Collections.rotate(ordered, -context.getRandom().nextInt(members.size()));
+    Optional<Member> local = ordered.stream().filter(location::containsMember).findFirst();
+    if (local.isPresent()) {
+      // The others are in other zones if possible, since a zone's nodes can fail together.
+      ordered.sort(Comparator.comparing(location::containsMember));
+      ordered.remove(local.get());
+      ordered.add(0, local.get());
+    }
+    return List.copyOf(ordered.subList(0, Math.min(SAMPLE_SIZE, ordered.size())));
   }
 
   private void startProbe(Callback<LogPosition> callback) {
@@ -193,6 +220,8 @@ public final class FailoverProber implements ProbeSource {
     if (member.role() != Role.RELAY && tiers.get(0).get(0).role() == Role.RELAY) {
       // Detects the recovery of a relay, which then takes this prober's load off the primary.
       askIdleMembers(tiers.get(0));
+    } else if (localRelay != null && !member.equals(localRelay)) {
+      getCandidate(localRelay).sendRequestIfIdle();
     }
     if (roundTimer == null) {
       activeTierCount = 0;
@@ -255,9 +284,10 @@ public final class FailoverProber implements ProbeSource {
     Member member = source.link.getMember();
     long nowNanos = context.getClock().readNanos();
     List<Caller> answered = removeCallers(caller -> caller.firstCallId() <= reply.callId());
+    boolean prefersLocalRelay = localRelay != null && localRelay.equals(preferredMember);
     boolean prompt =
         reply.callId() == source.lastCallId && nowNanos - source.sentAtNanos < ROUND_NANOS;
-    if (!answered.isEmpty() || (member.role() == Role.RELAY && prompt)) {
+    if (!answered.isEmpty() || (member.role() == Role.RELAY && prompt && !prefersLocalRelay)) {
       preferredMember = member;
       responderListener.accept(member);
     }

@@ -1,5 +1,6 @@
 package dev.fencecache.core.link;
 
+import dev.fencecache.core.cluster.Location;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.LogPosition;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Maintains a gap-free invalidation stream for a set of slots in one history. It resumes from
  * another source when the current one fails, goes silent, or stays behind a position that a standby
- * source has reported. Confined to the event loop.
+ * source has reported. It returns to a source in its own zone once that has caught up. Confined to
+ * the event loop.
  */
 public final class StreamSubscriber {
   /** The value of {@link #getPosition} before the first batch. */
@@ -43,6 +45,7 @@ public final class StreamSubscriber {
   private final Map<Member, PeerLink> links = new LinkedHashMap<>();
   private final Timer checkTimer;
   private List<Member> sources = List.of();
+  private List<Member> localSources = List.of();
   private @Nullable Call subscription;
   private @Nullable Call standbyQuery;
   private @Nullable Member source;
@@ -52,6 +55,7 @@ public final class StreamSubscriber {
   // this position.
   private long position = NO_POSITION;
   private long standbyPosition = NO_POSITION;
+  private long positionAtStandbyQuery;
   // The lowest position that was requested since the last batch.
   private long requestedPosition = Long.MAX_VALUE;
   private int standbyIndex;
@@ -111,14 +115,21 @@ public final class StreamSubscriber {
 
   /** Replaces the sources. The subscription moves only if its source is not among them. */
   public void setSources(List<Member> newSources) {
+    setSources(newSources, Location.UNKNOWN);
+  }
+
+  /** Like {@link #setSources(List)}, and prefers the sources in {@code location}. */
+  public void setSources(List<Member> newSources, Location location) {
     sources = List.copyOf(newSources);
+    localSources = sources.stream().filter(location::containsMember).toList();
     for (Member member : List.copyOf(links.keySet())) {
       if (!sources.contains(member)) {
         closeLink(member);
       }
     }
     if (source == null || !sources.contains(source)) {
-      source = sources.isEmpty() ? null : sources.get(context.getRandom().nextInt(sources.size()));
+      source =
+          sources.isEmpty() ? null : drawSource(localSources.isEmpty() ? sources : localSources);
       subscribe();
     }
   }
@@ -127,6 +138,10 @@ public final class StreamSubscriber {
   public void close() {
     checkTimer.cancel();
     setSources(List.of());
+  }
+
+  private Member drawSource(List<Member> candidates) {
+    return candidates.get(context.getRandom().nextInt(candidates.size()));
   }
 
   private void subscribe() {
@@ -211,7 +226,23 @@ public final class StreamSubscriber {
       switchSource(standbyQuery.link().getMember(), "lagging");
       return;
     }
+    boolean remote = !localSources.isEmpty() && !localSources.contains(source);
+    boolean queriedLocal =
+        standbyQuery != null && localSources.contains(standbyQuery.link().getMember());
+    if (remote
+        && queriedLocal
+        && standbyQuery != null
+        && standbyPosition >= positionAtStandbyQuery) {
+      source = standbyQuery.link().getMember();
+      subscribe();
+      return;
+    }
     cancelStandbyQuery();
+    positionAtStandbyQuery = position;
+    if (remote && !queriedLocal) {
+      standbyQuery = startCall(drawSource(localSources), SlotSet.of(), true);
+      return;
+    }
     standbyIndex = (standbyIndex + 1) % Math.min(2, sources.size() - 1);
     standbyQuery = startCall(getSourceAtOffset(1 + standbyIndex), SlotSet.of(), true);
   }

@@ -87,6 +87,30 @@ public sealed interface CacheMessage extends Message {
     }
   }
 
+  /**
+   * Like {@code get}, from the holder of a lease on another node. A hit is a {@link SignedHit},
+   * with which the holder can fill that lease.
+   */
+  record SignedGet(Get get) implements SlotRequest, ReaderMessage {
+    @Override
+    public long callId() {
+      return get.callId();
+    }
+
+    @Override
+    public long historyId() {
+      return get.historyId();
+    }
+
+    @Override
+    public int slot() {
+      return get.slot();
+    }
+  }
+
+  /** A {@link Hit} that the node has signed. */
+  record SignedHit(long callId, SignedAnswer answer) implements CacheMessage {}
+
   /** An answer from an entry, or from the fill that the reader waited for. */
   record Hit(long callId, Answer answer) implements CacheMessage {}
 
@@ -115,8 +139,9 @@ public sealed interface CacheMessage extends Message {
 
   /**
    * Makes the reader the lease holder. It reads an answer with {@code validThrough >= leaseFloor}
-   * from any origin, in the history of its {@link Get}, and sends a {@link Fill}. Such an answer is
-   * proven through {@code promisedThrough}, so the holder extends it itself and awaits no reply.
+   * from any origin or in a {@link SignedHit}, in the history of its {@link Get}, and sends a
+   * {@link Fill}. Such an answer is proven through {@code promisedThrough}, so the holder extends
+   * it itself and awaits no reply.
    *
    * @param deferrable whether the node is full and lets no reader wait on this lease. The fill may
    *     then wait to share a packet, and the key's later ranks need no copy

@@ -44,6 +44,7 @@ final class CacheService {
   private final FeedService feed;
   private final HitReader[] readers;
   private final Counter deleteCounter;
+  private final Counter signedHitCounter;
 
   CacheService(
       NodeContext context,
@@ -60,7 +61,7 @@ final class CacheService {
     refill = new PeerRefill(context, state);
     exporter = new SlotExporter(state);
     var transfers = new TransferSchedule(context.getClock());
-    leases = new LeaseTable(context, state, settings, transfers);
+    leases = new LeaseTable(context, state, signer, settings, transfers);
     streamWaiters = new StreamWaiters(context, state, this::handleRequest, this::requestFloor);
     follower.setBatchListener(streamWaiters::handleBatch);
     largeKeys = new LargeKeySampler(state);
@@ -68,6 +69,7 @@ final class CacheService {
     feed = new FeedService(context, state, clientReads::recordReads);
     readers = new HitReader[settings.loopCount()];
     Arrays.setAll(readers, _ -> new HitReader(context, state, repairer, refill, transfers));
+    signedHitCounter = context.getMetrics().getCounter("reads_total", "result", "hit");
     deleteCounter = context.getMetrics().getCounter("deletes_total", "outcome", "applied");
   }
 
@@ -146,6 +148,7 @@ final class CacheService {
     }
     switch (request) {
       case CacheMessage.Get get -> handleGet(connection, get);
+      case CacheMessage.SignedGet signed -> handleSignedGet(connection, signed.get());
       case CacheMessage.SlotFencesRequest fences -> connection.send(exporter.exportFences(fences));
       case CacheMessage.SlotEntriesRequest page -> connection.send(exporter.exportEntries(page));
     }
@@ -160,7 +163,21 @@ final class CacheService {
     if (get.hitOnly()) {
       connection.send(new ControlMessage.Failure(get.callId(), MISS_ERROR));
     } else if (!streamWaiters.tryAddRead(connection, get)) {
-      leases.handleMiss(connection, get);
+      leases.handleMiss(connection, get, /* signed= */ false);
+    }
+  }
+
+  private void handleSignedGet(Connection connection, CacheMessage.Get get) {
+    repairer.recordRead(get.slot());
+    Answer answer = state.readEntry(get.key(), get.floor());
+    if (answer == null) {
+      leases.handleMiss(connection, get, /* signed= */ true);
+    } else if (answer.value() != null && answer.value().length > get.maxValueBytes()) {
+      connection.send(new CacheMessage.LargeValue(get.callId(), 0));
+    } else {
+      signedHitCounter.increment();
+      connection.send(
+          new CacheMessage.SignedHit(get.callId(), signer.signAnswer(get.key(), answer)));
     }
   }
 

@@ -9,6 +9,7 @@ import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.signing.Signer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -47,6 +48,7 @@ final class LeaseTable {
 
   private final NodeContext context;
   private final CacheState state;
+  private final Signer signer;
   private final TransferSchedule transfers;
   private final int maxLeaseCount;
   private final long timeoutNanos;
@@ -82,13 +84,19 @@ final class LeaseTable {
       long callId,
       long floor,
       int maxValueBytes,
+      boolean signed,
       long fence,
       long arrivedAtNanos) {}
 
   LeaseTable(
-      NodeContext context, CacheState state, CacheSettings settings, TransferSchedule transfers) {
+      NodeContext context,
+      CacheState state,
+      Signer signer,
+      CacheSettings settings,
+      TransferSchedule transfers) {
     this.context = context;
     this.state = state;
+    this.signer = signer;
     this.transfers = transfers;
     maxLeaseCount = settings.maxLeaseCount();
     timeoutNanos = settings.leaseTimeout().toNanos();
@@ -103,13 +111,15 @@ final class LeaseTable {
     metrics.registerGauge("lease_waiters", () -> waiterCount);
   }
 
-  void handleMiss(Connection connection, CacheMessage.Get get) {
+  /** With {@code signed}, a deferred answer is a {@link CacheMessage.SignedHit}. */
+  void handleMiss(Connection connection, CacheMessage.Get get, boolean signed) {
     var waiter =
         new Waiter(
             connection,
             get.callId(),
             get.floor(),
             get.maxValueBytes(),
+            signed,
             state.getFence(get.key()),
             readNanos());
     if (isFull() && !tryDisplaceLargestHolder(connection)) {
@@ -358,7 +368,12 @@ final class LeaseTable {
         waiter.connection().send(transfers.reserveTransfer(waiter.callId(), value.length));
       } else {
         coalescedCounter.increment();
-        waiter.connection().send(new CacheMessage.Hit(waiter.callId(), answer));
+        waiter
+            .connection()
+            .send(
+                waiter.signed()
+                    ? new CacheMessage.SignedHit(waiter.callId(), signer.signAnswer(key, answer))
+                    : new CacheMessage.Hit(waiter.callId(), answer));
       }
     }
 

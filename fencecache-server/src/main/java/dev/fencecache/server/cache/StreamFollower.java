@@ -1,5 +1,7 @@
 package dev.fencecache.server.cache;
 
+import dev.fencecache.core.cluster.Location;
+import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.LogPosition;
@@ -13,6 +15,7 @@ import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Timer;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -92,8 +95,10 @@ final class StreamFollower implements StreamListener {
 
   /** Tracks {@code newSlots} through the relays of {@code membership}. */
   void trackSlots(Membership membership, SlotSet newSlots) {
+    List<Member> relays = membership.getMembers(Role.RELAY);
+    Location location = membership.findLocation(context.getNodeId(), Location.UNKNOWN);
     if (subscriber != null && newSlots.equals(slotSet)) {
-      subscriber.setSources(membership.getMembers(Role.RELAY));
+      subscriber.setSources(relays, location);
       return;
     }
     finishBatch();
@@ -112,10 +117,11 @@ final class StreamFollower implements StreamListener {
     subscriber =
         new StreamSubscriber(
             context,
-            membership.getMembers(Role.RELAY),
+            List.of(),
             new LogPosition(state.getHistoryId(), streamPosition),
             newSlots,
             this);
+    subscriber.setSources(relays, location);
   }
 
   void close() {

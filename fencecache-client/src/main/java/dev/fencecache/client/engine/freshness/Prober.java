@@ -1,5 +1,6 @@
 package dev.fencecache.client.engine.freshness;
 
+import dev.fencecache.core.cluster.Location;
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.ReadPolicy;
 import dev.fencecache.core.cluster.Role;
@@ -77,6 +78,11 @@ public final class Prober {
   /** Returns the primary's read policy in the latest probe. */
   public ReadPolicy getReadPolicy() {
     return source.getPrimarySettings().readPolicy();
+  }
+
+  /** Sets where the client runs. It must precede the first membership. */
+  public void setLocation(Location location) {
+    source.setLocation(location);
   }
 
   /** Sets the nodes to probe. The first membership starts the probes. */

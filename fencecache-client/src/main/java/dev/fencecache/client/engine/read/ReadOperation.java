@@ -470,15 +470,16 @@ final class ReadOperation extends RoutedOperation {
       reader.counters.bypassReads.increment();
     }
     pendingFillCount++;
-    Callback<Answer> receiver = Callback.of(this::handleFill, this::handleFillFailure);
-    reader.origins.fillLease(
-        call.peer, key, call.floor.historyId(), grant, call.priority, receiver);
+    Callback<LeaseFill.Result> receiver = Callback.of(this::handleFill, this::handleFillFailure);
+    new LeaseFill(
+            reader.origins, call.peer, key, call.floor.historyId(), grant, call.priority, receiver)
+        .start();
   }
 
-  private void handleFill(Answer answer) {
+  private void handleFill(LeaseFill.Result result) {
     pendingFillCount--;
     pendingAttemptCount--;
-    offerAnswer(answer, null);
+    offerAnswer(result.answer(), result.source());
   }
 
   private void handleFillFailure(RequestError error) {

@@ -5,7 +5,6 @@ import dev.fencecache.client.engine.freshness.Prober;
 import dev.fencecache.client.engine.operation.ClientCounters;
 import dev.fencecache.client.engine.routing.Call;
 import dev.fencecache.client.engine.routing.Peer;
-import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.database.Callback;
@@ -49,7 +48,7 @@ public final class Revalidator {
     }
   }
 
-  private final class RevalidationCall extends Call implements Callback<Answer> {
+  private final class RevalidationCall extends Call implements Callback<LeaseFill.Result> {
 
     private final Key key;
     private final ProbeWindow window;
@@ -69,15 +68,22 @@ public final class Revalidator {
     @Override
     protected void onReply(Message reply) {
       if (reply instanceof CacheMessage.LeaseGrant grant) {
-        origins.fillLease(
-            peer, key, window.historyId, grant, OriginMessage.ReadPriority.BACKGROUND, this);
+        new LeaseFill(
+                origins,
+                peer,
+                key,
+                window.historyId,
+                grant,
+                OriginMessage.ReadPriority.BACKGROUND,
+                this)
+            .start();
       } else {
         pendingKeys.remove(key);
       }
     }
 
     @Override
-    public void onSuccess(Answer filledAnswer) {
+    public void onSuccess(LeaseFill.Result result) {
       pendingKeys.remove(key);
     }
 

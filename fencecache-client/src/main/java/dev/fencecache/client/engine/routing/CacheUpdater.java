@@ -51,8 +51,8 @@ public final class CacheUpdater {
     }
   }
 
-  /** Fills the lease that {@code filledNode} granted, and offers the answer to the other copies. */
-  public void sendFills(
+  /** Fills the lease that {@code filledNode} granted. */
+  public void fillLease(
       Key key, SignedAnswer answer, Peer filledNode, CacheMessage.LeaseGrant grant) {
     var leaseFill = new CacheMessage.Fill(key, grant.leaseId(), answer);
     if (grant.deferrable()) {
@@ -60,6 +60,11 @@ public final class CacheUpdater {
     } else {
       filledNode.sendMessage(leaseFill);
     }
+  }
+
+  /** Offers the answer with which {@code filledNode} was filled to the other copies. */
+  public void offerFill(
+      Key key, SignedAnswer answer, Peer filledNode, CacheMessage.LeaseGrant grant) {
     var fill = new CacheMessage.Fill(key, CacheMessage.NO_LEASE, answer);
     int remainingCopyCount = router.countUpdatedCopies(key.getSlot());
     for (Peer node : router.getPreferenceList(key)) {

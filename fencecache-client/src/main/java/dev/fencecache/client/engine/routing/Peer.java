@@ -59,6 +59,7 @@ public final class Peer implements ConnectionHandler {
       NodeContext context,
       DeadlineQueue deadlines,
       HedgeDelay hedgeDelay,
+      LatencyBaseline baseline,
       Reconnector reconnector,
       Member member) {
     this.reconnector = reconnector;
@@ -70,7 +71,7 @@ public final class Peer implements ConnectionHandler {
     this.deadlines = deadlines;
     this.repliedAtNanos = clock.readNanos();
     this.backoffEndNanos = repliedAtNanos;
-    this.health = new PeerHealth(context, this, hedgeDelay);
+    this.health = new PeerHealth(context, this, hedgeDelay, baseline);
     this.warmUp = new WarmUp(clock);
     this.link = new PeerLink(context, member, this);
     this.largeLink = new LargeValueLink(context, this, link);
@@ -206,6 +207,10 @@ public final class Peer implements ConnectionHandler {
     health.requestStatus();
   }
 
+  long getSustainedLatencyNanos() {
+    return health.getSustainedLatencyNanos();
+  }
+
   long getHedgeDelayNanos() {
     return hedgeDelay.getDelayNanos();
   }
@@ -308,17 +313,24 @@ public final class Peer implements ConnectionHandler {
     }
     deadlines.cancel(call);
     if (call.measured) {
-      (call.large ? largeHedgeDelay : hedgeDelay)
-          .recordLatency(nowNanos - call.sentAtNanos, nowNanos);
-      if (!call.large) {
-        health.recordLatency(nowNanos - call.sentAtNanos, nowNanos);
-      }
+      recordLatency(call.large, nowNanos - call.sentAtNanos, nowNanos);
     }
     if (message instanceof ControlMessage.Failure failure) {
       call.onError(failure.error());
     } else {
       call.onReply(message);
     }
+  }
+
+  private void recordLatency(boolean large, long latencyNanos, long nowNanos) {
+    if (large) {
+      largeHedgeDelay.recordLatency(latencyNanos, nowNanos);
+      return;
+    }
+    if (!health.isOutlier()) {
+      hedgeDelay.recordLatency(latencyNanos, nowNanos);
+    }
+    health.recordLatency(latencyNanos, nowNanos);
   }
 
   @Override

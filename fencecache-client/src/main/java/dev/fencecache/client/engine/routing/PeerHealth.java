@@ -1,5 +1,6 @@
 package dev.fencecache.client.engine.routing;
 
+import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
@@ -25,6 +26,9 @@ final class PeerHealth {
   /** The base latency rises by this fraction of elapsed time, to follow a change of route. */
   private static final long BASE_LATENCY_AGING_DIVISOR = 1024;
 
+  /** The relative latency of an outlier at the limit. It exceeds the cost of another copy. */
+  private static final double MIN_OUTLIER_RATIO = 3;
+
   /** Any reply returns the peer to {@link #AVAILABLE}. */
   private enum State {
     AVAILABLE,
@@ -37,6 +41,7 @@ final class PeerHealth {
   private final Clock clock;
   private final Peer peer;
   private final HedgeDelay hedgeDelay;
+  private final LatencyBaseline baseline;
   private final Counter pingCounter;
   private final Counter unavailableCounter;
   private State state = State.AVAILABLE;
@@ -47,7 +52,13 @@ final class PeerHealth {
   private long sampledAtNanos;
   private long queueNanos = -1;
 
-  PeerHealth(NodeContext context, Peer peer, HedgeDelay hedgeDelay) {
+  // The lowest latency over at least two successive round trips, and that of the current one.
+  private long sustainedLatencyNanos;
+  private long roundMinLatencyNanos;
+  private long roundStartNanos;
+
+  PeerHealth(NodeContext context, Peer peer, HedgeDelay hedgeDelay, LatencyBaseline baseline) {
+    this.baseline = baseline;
     this.clock = context.getClock();
     this.peer = peer;
     this.hedgeDelay = hedgeDelay;
@@ -55,10 +66,20 @@ final class PeerHealth {
     unavailableCounter = context.getMetrics().getCounter("suspected_peers_total");
     pingedAtNanos = clock.readNanos();
     sampledAtNanos = pingedAtNanos;
+    roundStartNanos = pingedAtNanos;
   }
 
   long getLatencyNanos() {
     return latencyNanos;
+  }
+
+  long getSustainedLatencyNanos() {
+    return sustainedLatencyNanos;
+  }
+
+  /** Returns whether the peer is persistently much slower than the fastest of its group. */
+  boolean isOutlier() {
+    return baseline.isOutlier(sustainedLatencyNanos);
   }
 
   boolean isSuspected() {
@@ -70,16 +91,27 @@ final class PeerHealth {
   }
 
   boolean isResponsive() {
-    return !isSuspected() && latencyNanos <= hedgeDelay.getDelayNanos();
+    return !isSuspected() && latencyNanos <= hedgeDelay.getDelayNanos() && !isOutlier();
   }
 
   /** Returns the latency as a multiple of the group's normal latency, at least 1. */
   double computeRelativeLatency() {
-    return Math.max(1, (double) latencyNanos / (double) hedgeDelay.getNormalLatencyNanos());
+    double ratio = (double) latencyNanos / (double) hedgeDelay.getNormalLatencyNanos();
+    return Math.max(
+        isOutlier()
+            ? MIN_OUTLIER_RATIO
+                * (double) sustainedLatencyNanos
+                / (double) baseline.computeLimitNanos()
+            : 1,
+        ratio);
   }
 
   /** The estimate falls at once but at most doubles, so that one outlier diverts no read. */
   void recordLatency(long sampleNanos, long nowNanos) {
+    // A replica's calls include the database's time, which the pings of its peers do not.
+    if (peer.member.role() == Role.CACHE || sampleNanos < sustainedLatencyNanos) {
+      updateSustainedLatency(sampleNanos, nowNanos);
+    }
     baseLatencyNanos =
         Math.min(
             sampleNanos,
@@ -88,6 +120,17 @@ final class PeerHealth {
     queueNanos = sampleNanos - baseLatencyNanos;
     latencyNanos =
         Math.min(sampleNanos, 2 * Math.max(latencyNanos, hedgeDelay.getDelayNanos() / 2));
+  }
+
+  /** It rises only with a call that was sent after an earlier slow one had returned. */
+  private void updateSustainedLatency(long sampleNanos, long nowNanos) {
+    roundMinLatencyNanos = Math.min(roundMinLatencyNanos, sampleNanos);
+    sustainedLatencyNanos = Math.min(sustainedLatencyNanos, sampleNanos);
+    if (nowNanos - sampleNanos - roundStartNanos >= 0) {
+      sustainedLatencyNanos = roundMinLatencyNanos;
+      roundMinLatencyNanos = sampleNanos;
+      roundStartNanos = nowNanos;
+    }
   }
 
   /**
@@ -116,6 +159,8 @@ final class PeerHealth {
   void recordDisconnection() {
     state = State.UNAVAILABLE;
     latencyNanos = 0;
+    sustainedLatencyNanos = 0;
+    roundMinLatencyNanos = 0;
   }
 
   /** Pings the peer if it is not responsive, at doubling intervals. */
@@ -163,7 +208,9 @@ final class PeerHealth {
     @Override
     protected void onReply(Message reply) {
       if (timed) {
-        latencyNanos = clock.readNanos() - sentAtNanos;
+        long nowNanos = clock.readNanos();
+        latencyNanos = nowNanos - sentAtNanos;
+        updateSustainedLatency(latencyNanos, nowNanos);
       }
       if (isResponsive()) {
         pingIntervalNanos = MIN_PING_INTERVAL_NANOS;

@@ -39,6 +39,8 @@ public final class Router {
   private final DeadlineQueue deadlines;
   private final HedgeDelay cacheHedgeDelay;
   private final HedgeDelay replicaHedgeDelay;
+  private final LatencyBaseline cacheBaseline;
+  private final LatencyBaseline replicaBaseline;
   private final Reconnector reconnector;
   private final PrimaryLocator locator;
   private final Timer clockSampleTimer;
@@ -68,6 +70,8 @@ public final class Router {
     this.hedgeBudget = new HedgeBudget(context.getMetrics());
     this.cacheHedgeDelay = new HedgeDelay(minHedgeDelay);
     this.replicaHedgeDelay = new HedgeDelay(minHedgeDelay);
+    this.cacheBaseline = new LatencyBaseline(context.getClock(), minHedgeDelay);
+    this.replicaBaseline = new LatencyBaseline(context.getClock(), minHedgeDelay);
 
     this.batcher = new ReadBatcher(context, deadlines);
     this.reconnector = new Reconnector(context);
@@ -109,6 +113,8 @@ public final class Router {
         newMembership.getMembers(Role.REPLICA).stream()
             .map(member -> new ReplicaState(connectPeer(member)))
             .toList();
+    cacheBaseline.setPeers(List.of(cacheNodes));
+    replicaBaseline.setPeers(replicas.stream().map(replica -> replica.peer).toList());
     locator.updateMembership(newMembership);
     reconnector.updateMembership(newMembership);
 
@@ -190,7 +196,27 @@ public final class Router {
     if (!placement.isZoned()) {
       return placement.getCopyCount();
     }
-    return placement.findLocalRank(slot, location) == Placement.NO_RANK ? 2 : 1;
+    return placement.findLocalRank(slot, location) == 0 ? 1 : 2;
+  }
+
+  /**
+   * Returns the copy that a lease of {@code node} is filled from, or null for the database. With
+   * zones, it is the first responsive copy that precedes {@code node} in the placement, so a write
+   * costs one read of the database and not one for each zone.
+   */
+  public @Nullable Peer findFillSource(Key key, Peer node) {
+    int slot = key.getSlot();
+    for (int rank = 0; placement.isZoned() && rank < placement.getCopyCount(); rank++) {
+      Peer source = getNode(slot, rank);
+      if (source.equals(node)) {
+        break;
+      }
+      if (source.isResponsive() && !source.mayLackDeletes()) {
+        return source;
+      }
+      source.checkHealth();
+    }
+    return null;
   }
 
   /**
@@ -293,7 +319,13 @@ public final class Router {
 
   private void changePrimary(Member member) {
     replacePrimary(
-        new Peer(context, deadlines, new HedgeDelay(SLOW_PRIMARY_LATENCY), reconnector, member));
+        new Peer(
+            context,
+            deadlines,
+            new HedgeDelay(SLOW_PRIMARY_LATENCY),
+            new LatencyBaseline(context.getClock(), SLOW_PRIMARY_LATENCY),
+            reconnector,
+            member));
   }
 
   /** Closes the previous primary's connection, which makes its callers retry. */
@@ -307,9 +339,10 @@ public final class Router {
 
   private Peer connectPeer(Member member) {
     HedgeDelay hedgeDelay = member.role() == Role.CACHE ? cacheHedgeDelay : replicaHedgeDelay;
+    LatencyBaseline baseline = member.role() == Role.CACHE ? cacheBaseline : replicaBaseline;
     Peer peer =
         peers.computeIfAbsent(
-            member, key -> new Peer(context, deadlines, hedgeDelay, reconnector, key));
+            member, key -> new Peer(context, deadlines, hedgeDelay, baseline, reconnector, key));
     peer.setLocal(location.containsMember(member));
     return peer;
   }
