@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes and reads in the background until it is closed, or for ten minutes. It records each failed
@@ -32,7 +33,11 @@ final class CheckedLoad implements AutoCloseable {
   private volatile boolean stopped;
 
   CheckedLoad(Deployment deployment) {
-    client = deployment.createClientBuilder(Permission.COMMIT).build();
+    this(deployment, null);
+  }
+
+  CheckedLoad(Deployment deployment, @Nullable String zone) {
+    client = deployment.createClientBuilder(Permission.COMMIT).zone(zone).build();
     for (int index = 0; index < THREAD_COUNT; index++) {
       executor.execute(this::sendRequests);
     }
