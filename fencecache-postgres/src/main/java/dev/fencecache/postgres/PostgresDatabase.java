@@ -165,6 +165,11 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   }
 
   @Override
+  public boolean hasOutboxCopy() {
+    return true;
+  }
+
+  @Override
   public void refreshState() {
     pollInstance();
   }
