@@ -200,10 +200,8 @@ public final class LoadGenerator {
               (outcome, rows) -> {
                 long endMicros = pending.finishRequest(outcome, rows);
                 if (outcome == Outcome.OK) {
-                  scheduleReadsAfterWrite(commit, endMicros);
-                }
-              });
-    }
+                  scheduleReadsAfterWrite(commit, endMicros); } }); }
+    recorder.watchRequest(pending);
   }
 
   private void sendCommit(Request.Commit commit, ResultHandler handler) {

@@ -39,11 +39,16 @@ final class RequestRecorder {
     ring.publishRecord(encoder.encodeRecord(new LogRecord.ClientStart()));
   }
 
-  /** Registers a request that is sent after {@code startMicros}. */
+  /** Returns the handler of a request that is sent after {@code startMicros}. */
   PendingRequest startRequest(Request request, long startMicros) {
-    var pending = new PendingRequest(request, startMicros);
-    pendingRequests.add(pending);
-    return pending;
+    return new PendingRequest(request, startMicros);
+  }
+
+  /** Subjects a request that has been sent to the timeout. Most have their result by then. */
+  void watchRequest(PendingRequest pending) {
+    if (!pending.logged) {
+      pendingRequests.add(pending);
+    }
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.fencecache.workload.system;
 
+import dev.fencecache.client.ReadResult;
+import java.util.concurrent.Future;
 import dev.fencecache.client.CommitResult;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.KeyResult;
@@ -49,14 +51,12 @@ final class FenceCacheSystemClient implements SystemClient {
     Session session = sessions.get(read.sessionIndex());
     int[] ids = read.ids();
     if (ids.length == 1) {
-      handleCompletion(
-          session.getAsync(decoder.formatKey(ids[0])),
-          handler,
-          result -> {
-            var rows = new ArrayList<Row>(1);
-            decoder.decodeAnswer(ids[0], result, rows);
-            handler.onResult(Outcome.OK, rows);
-          });
+      CompletableFuture<ReadResult> future = session.getAsync(decoder.formatKey(ids[0]));
+      if (future.state() == Future.State.SUCCESS) {
+        reportAnswer(ids[0], future.resultNow(), handler);
+      } else {
+        handleCompletion(future, handler, result -> reportAnswer(ids[0], result, handler));
+      }
     } else {
       handleCompletion(
           session.getAllAsync(IntStream.of(ids).mapToObj(decoder::formatKey).toList()),
@@ -110,6 +110,12 @@ final class FenceCacheSystemClient implements SystemClient {
                 handler.onResult(classifyError(error), List.of());
               }
             });
+  }
+
+  private void reportAnswer(int id, ReadResult result, ResultHandler handler) {
+    var rows = new ArrayList<Row>(1);
+    decoder.decodeAnswer(id, result, rows);
+    handler.onResult(Outcome.OK, rows);
   }
 
   private void reportAnswers(int[] ids, List<KeyResult> results, ResultHandler handler) {
