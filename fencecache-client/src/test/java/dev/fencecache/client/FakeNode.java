@@ -104,9 +104,7 @@ final class FakeNode implements ConnectionHandler {
     var range =
         new FeedMessage.Range(
             omitsFences ? through : after.position(), through, 0, SlotSet.ALL.toArray());
-    var segment =
-        new FeedMessage.Segment(
-            List.of(range), fences, List.of(), FeedMessage.Demand.NONE, List.of());
+    var segment = new FeedMessage.Segment(List.of(range), fences, List.of());
     connection.send(new FeedMessage.Frame(after.historyId(), List.of(segment)));
     process.schedule(
         FeedMessage.TICK.toNanos(),

@@ -273,8 +273,7 @@ class NearCacheTest {
   void unsubscribesWhileTheFeedCostsMoreThanItSaves() {
     startSteadyReads();
     var fences = new long[2 * 40_000];
-    var segment =
-        new FeedMessage.Segment(List.of(), fences, List.of(), FeedMessage.Demand.NONE, List.of());
+    var segment = new FeedMessage.Segment(List.of(), fences, List.of());
     FakeNode server =
         cluster.listNodes(Role.CACHE).stream()
             .filter(node -> !node.subscribers.isEmpty())
@@ -299,7 +298,7 @@ class NearCacheTest {
     cluster.advanceMillis(2000);
 
     List<FeedMessage.Subscribe> requests = cluster.listReceived(FeedMessage.Subscribe.class);
-    FeedMessage.ReadSamples samples = requests.get(requests.size() - 1).samples();
+    FeedMessage.ReadSamples samples = requests.get(requests.size() - 1).samples().get(0);
     assertThat(samples.readCount()).isBetween(490, 510);
     assertThat(samples.keyHashes())
         .hasSizeBetween(200, 256)

@@ -2,13 +2,16 @@ package dev.fencecache.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.message.FeedMessage;
 import dev.fencecache.simulator.TrafficMeter.Transmission;
+import dev.fencecache.simulator.cluster.CheckedSession;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The same limits per process hold at each size, so only reads grow with clients times nodes. */
 class BackgroundTrafficTest {
@@ -51,22 +54,29 @@ class BackgroundTrafficTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 6})
-  void sendsEachClientOneFramePerTickAndEachNodeOnePerLink(int groupCount) {
-    int cacheCount = groupCount * groupCount;
-    var scenario = new Scenario(Plans.createWithSmallClients(cacheCount, 3));
-    scenario.generateReads(900, 2, () -> Scenario.KEY);
-    var meter = new TrafficMeter(scenario.cluster);
+  @CsvSource({"9, 3", "36, 3", "36, 40", "2, 40"})
+  void sendsOneFramePerTickToEachClientAndAtMostTwoFromEachNode(int cacheCount, int clientCount) {
+    var scenario = new Scenario(Plans.createWithSmallClients(cacheCount, clientCount));
+    List<CheckedSession> sessions =
+        scenario.cluster.getClients().stream().map(client -> client.openSession()).toList();
+    for (int round = 0; round < 300; round++) {
+      List<Key> keys = Collections.nCopies(4, Scenario.KEY);
+      sessions.forEach(session -> session.readKeys(keys, ReadRequirement.DEFAULT, _ -> {}));
+      scenario.runMillis(10);
+    }
 
+    var meter = new TrafficMeter(scenario.cluster);
     scenario.runMillis(20 * FeedMessage.TICK.toMillis());
 
     assertThat(
             meter.countMessages(
                 sent -> sent.type() == FeedMessage.Frame.class && sent.isToClient()))
-        .isEqualTo(20 * 3);
+        .isEqualTo(20L * clientCount);
     assertThat(
             meter.countMessages(
                 sent -> sent.type() == FeedMessage.Frame.class && sent.isToCacheNode()))
-        .isEqualTo(20L * cacheCount * 2 * (groupCount - 1));
+        // Each node reports to at most two collectors, and the tree has a node for about four
+        // clients.
+        .isBetween(20L * cacheCount, 20L * (2 * cacheCount + clientCount / 4));
   }
 }

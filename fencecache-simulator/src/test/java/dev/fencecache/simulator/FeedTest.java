@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Three clients read 200 keys from nine cache nodes, which form three groups. */
+/** Three clients read 200 keys from nine cache nodes. */
 class FeedTest {
   private static final int KEY_COUNT = 200;
   private static final int READS_PER_SECOND = 1500;
@@ -146,8 +146,8 @@ class FeedTest {
               return true;
             });
     assertThat(measureLocalShare(1)).isEqualTo(1);
-    // The other two members of its group have no other source for its own segments.
-    assertThat(receiverIds).hasSize(2).allMatch(id -> id.startsWith("cache-"));
+    // The collectors have no other source for its own segments.
+    assertThat(receiverIds).hasSizeBetween(1, 2).allMatch(id -> id.startsWith("cache-"));
     assertThat(scenario.getCount(STREAM_STARTS)).isEqualTo(startCount);
   }
 

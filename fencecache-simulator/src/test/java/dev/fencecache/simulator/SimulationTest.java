@@ -50,7 +50,7 @@ class SimulationTest {
             "cache forwarded_reads_total result failed",
             "cache large_value_replies",
             "stream batch_requests",
-            "feed requests scope group",
+            "feed requests scope node",
             "feed ranges after_gap",
             "feed ranges overlapping",
             "feed ranges replayed",

@@ -2,6 +2,7 @@ package dev.fencecache.core.codec;
 
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.message.FeedMessage;
 import dev.fencecache.core.message.FeedMessage.Demand;
 import dev.fencecache.core.message.FeedMessage.Frame;
 import dev.fencecache.core.message.FeedMessage.HotEntries;
@@ -12,6 +13,7 @@ import dev.fencecache.core.message.FeedMessage.ReadSamples;
 import dev.fencecache.core.message.FeedMessage.Scope;
 import dev.fencecache.core.message.FeedMessage.Segment;
 import dev.fencecache.core.message.FeedMessage.Subscribe;
+import dev.fencecache.core.message.FeedMessage.Vacancy;
 import java.nio.ByteBuffer;
 
 /** Wire encodings of {@link FeedMessage}, with type ids from 116. */
@@ -29,9 +31,10 @@ final class FeedMessageCodec {
             out.writeLong(message.historyId())
                 .writeEnum(message.scope())
                 .writeInt(message.replayTickCount())
-                .writeInt(message.demandTickCount())
+                .writeInt(message.maxClientCount())
                 .writeObject(message.demand(), FeedMessageCodec::writeDemand)
-                .writeNullable(message.samples(), FeedMessageCodec::writeSamples),
+                .writeList(message.samples(), FeedMessageCodec::writeSamples)
+                .writeList(message.vacancies(), FeedMessageCodec::writeVacancy),
         in ->
             new Subscribe(
                 in.readLong(),
@@ -39,7 +42,8 @@ final class FeedMessageCodec {
                 in.readInt(),
                 in.readInt(),
                 readDemand(in),
-                in.readNullable(FeedMessageCodec::readSamples)));
+                in.readList(FeedMessage.MAX_SAMPLE_LIST_COUNT, FeedMessageCodec::readSamples),
+                in.readList(Key.SLOT_COUNT, FeedMessageCodec::readVacancy)));
     codec.registerType(
         117,
         Frame.class,
@@ -79,29 +83,40 @@ final class FeedMessageCodec {
   private static void writeSegment(WireWriter out, Segment segment) {
     out.writeList(segment.ranges(), FeedMessageCodec::writeRange)
         .writeLongs(segment.fences())
-        .writeList(segment.entries(), FeedMessageCodec::writeEntry)
-        .writeObject(segment.demand(), FeedMessageCodec::writeDemand)
-        .writeList(segment.samples(), FeedMessageCodec::writeSamples);
+        .writeList(segment.entries(), FeedMessageCodec::writeEntry);
   }
 
   private static Segment readSegment(WireReader in) {
     return new Segment(
         in.readList(Key.SLOT_COUNT, FeedMessageCodec::readRange),
         in.readLongs(Integer.MAX_VALUE),
-        in.readList(Integer.MAX_VALUE, FeedMessageCodec::readEntry),
-        readDemand(in),
-        in.readList(Integer.MAX_VALUE, FeedMessageCodec::readSamples));
+        in.readList(Integer.MAX_VALUE, FeedMessageCodec::readEntry));
+  }
+
+  private static void writeVacancy(WireWriter out, Vacancy vacancy) {
+    out.writeInt(vacancy.rank())
+        .writeBoolean(vacancy.served())
+        .writeLong(vacancy.through())
+        .writeObject(vacancy.slots(), FeedMessageCodec::writeSlots);
+  }
+
+  private static Vacancy readVacancy(WireReader in) {
+    return new Vacancy(in.readInt(), in.readBoolean(), in.readLong(), readSlots(in));
   }
 
   private static void writeRange(WireWriter out, Range range) {
-    var slots = ByteBuffer.allocate(range.slots().length * Character.BYTES);
-    for (int slot : range.slots()) {
-      slots.putChar((char) slot);
-    }
     out.writeLong(range.after())
         .writeLong(range.through())
         .writeInt(range.rank())
-        .writeBytes(slots.array());
+        .writeObject(range.slots(), FeedMessageCodec::writeSlots);
+  }
+
+  private static void writeSlots(WireWriter out, int[] slots) {
+    var bytes = ByteBuffer.allocate(slots.length * Character.BYTES);
+    for (int slot : slots) {
+      bytes.putChar((char) slot);
+    }
+    out.writeBytes(bytes.array());
   }
 
   private static Range readRange(WireReader in) {
@@ -139,10 +154,12 @@ final class FeedMessageCodec {
   }
 
   private static void writeSamples(WireWriter out, ReadSamples samples) {
-    out.writeInt(samples.readCount()).writeLongs(samples.keyHashes());
+    out.writeInt(samples.readCount())
+        .writeInt(samples.sampleCount())
+        .writeLongs(samples.keyHashes());
   }
 
   private static ReadSamples readSamples(WireReader in) {
-    return new ReadSamples(in.readInt(), in.readLongs(ReadSamples.MAX_SAMPLE_COUNT));
+    return new ReadSamples(in.readInt(), in.readInt(), in.readLongs(ReadSamples.MAX_SAMPLE_COUNT));
   }
 }

@@ -1,9 +1,14 @@
 package dev.fencecache.core.link;
 
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.FeedMessage;
 import dev.fencecache.core.message.FeedMessage.Frame;
+import dev.fencecache.core.message.FeedMessage.Range;
+import dev.fencecache.core.message.FeedMessage.Scope;
+import dev.fencecache.core.message.FeedMessage.Segment;
 import dev.fencecache.core.message.FeedMessage.Subscribe;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.runtime.Connection;
@@ -25,21 +30,32 @@ public final class FeedLink {
 
     Subscribe createRequest(int replayTickCount);
 
-    /** Receives a frame of the requested history, and returns whether it shows progress. */
-    boolean onFrame(Frame frame);
+    /** Receives a frame of the requested history. */
+    void onFrame(Frame frame);
+
+    /** Returns whether the link should leave a working {@code source}, as one in another zone. */
+    default boolean shouldReplace(Member source) {
+      return false;
+    }
+
+    /** Learns that the source has too many clients. The link then tries another. */
+    default void onRefusal() {}
   }
 
+  /** Another source can be this far ahead of the previous one. */
+  public static final int OVERLAP_TICK_COUNT = 8;
+
   private static final int RENEWAL_TICK_COUNT = 10;
+  private static final int REPLACEMENT_TICK_COUNT = 600;
   private static final int MAX_SILENT_TICK_COUNT = 8;
+  // A node in the tree replaces a silent source before its own subscribers replace it.
+  private static final int MAX_SILENT_PARENT_TICK_COUNT = 5;
   // The source may first have to start the feed on every other node.
   private static final int MAX_STARTING_TICK_COUNT = 40;
   private static final int MAX_BACKOFF_TICK_COUNT = 10;
   // A ping follows each renewal, and its reply queues behind the frames.
   private static final int MIN_PING_TIMEOUT_TICK_COUNT = 4;
   private static final int MAX_LATE_PING_COUNT = 3;
-
-  // Another source can be this far ahead of the previous one.
-  private static final int OVERLAP_TICK_COUNT = 8;
 
   private final NodeContext context;
   private final long historyId;
@@ -50,6 +66,10 @@ public final class FeedLink {
   private boolean open;
   private boolean hasOtherSource;
   private long tick = 1;
+  private long progressTick = tick;
+  private @Nullable Subscribe lastRequest;
+  // The slots in the ranges since the last progress.
+  private int reportedSlotCount;
   private int latePingCount;
 
   // Doubles with each slow source, in case the subscriber or its network is the cause.
@@ -60,9 +80,9 @@ public final class FeedLink {
   // Until the connection is given up or, without one, until the next attempt.
   private int remainingTickCount;
 
-  /** {@code resuming} says whether the link replaces another, whose last ticks it then repeats. */
-  public FeedLink(NodeContext context, long historyId, Listener listener, boolean resuming) {
-    replayTickCount = resuming ? OVERLAP_TICK_COUNT : 0;
+  /** The first source is asked to repeat its last {@code replayTickCount} ticks. */
+  public FeedLink(NodeContext context, long historyId, Listener listener, int replayTickCount) {
+    this.replayTickCount = replayTickCount;
     this.context = context;
     this.historyId = historyId;
     this.listener = listener;
@@ -74,6 +94,11 @@ public final class FeedLink {
     if (replayTickCount > 0) {
       replayTickCount = Math.min(FeedMessage.RETAINED_TICK_COUNT, replayTickCount + 1);
     }
+    if (tick % REPLACEMENT_TICK_COUNT == 0
+        && lastSource != null
+        && listener.shouldReplace(lastSource)) {
+      close();
+    }
     if (--remainingTickCount >= 0) {
       if (connection != null && open && --ticksUntilRenewal <= 0) {
         sendRequest(connection);
@@ -83,6 +108,23 @@ public final class FeedLink {
     } else {
       connectSource(listener.listSources());
     }
+  }
+
+  /** Connects now instead of at the first tick. */
+  public void start() {
+    connectSource(listener.listSources());
+  }
+
+  /** Sends a request now instead of at the next renewal. */
+  public void renewSubscription() {
+    if (connection != null && open) {
+      sendRequest(connection);
+    }
+  }
+
+  /** Returns the number of ticks since the link was created or last made progress. */
+  public long countSilentTicks() {
+    return tick - progressTick;
   }
 
   /** Ends the subscription. The caller stops the ticks. */
@@ -106,10 +148,31 @@ public final class FeedLink {
 
   private void sendRequest(Connection target) {
     ticksUntilRenewal = RENEWAL_TICK_COUNT;
-    target.send(listener.createRequest(replayTickCount));
+    lastRequest = listener.createRequest(replayTickCount);
+    target.send(lastRequest);
     if (hasOtherSource) {
       target.send(new ControlMessage.Ping(tick));
     }
+  }
+
+  /** A source that hears only a few other nodes makes too little progress, and is replaced. */
+  private void handleFrame(Frame frame, Subscribe request) {
+    for (Segment segment : frame.segments()) {
+      for (Range range : segment.ranges()) {
+        reportedSlotCount += range.slots().length;
+      }
+    }
+    if (request.scope() == Scope.NODE || reportedSlotCount >= Key.SLOT_COUNT) {
+      reportedSlotCount = 0;
+      progressTick = tick;
+      remainingTickCount =
+          hasOtherSource && !request.isFromClient()
+              ? MAX_SILENT_PARENT_TICK_COUNT
+              : MAX_SILENT_TICK_COUNT;
+      replayTickCount = OVERLAP_TICK_COUNT;
+      failureCount = 0;
+    }
+    listener.onFrame(frame);
   }
 
   private void handlePingReply(Connection source, long sentAtTick) {
@@ -131,6 +194,8 @@ public final class FeedLink {
       open = true;
       remainingTickCount = MAX_STARTING_TICK_COUNT;
       sendRequest(source);
+      // A collector opens all of its links at once, and must not renew them at once.
+      ticksUntilRenewal = 1 + context.getRandom().nextInt(RENEWAL_TICK_COUNT);
     }
 
     @Override
@@ -139,10 +204,13 @@ public final class FeedLink {
         handlePingReply(source, message.callId());
       } else if (message instanceof Frame frame
           && frame.historyId() == historyId
-          && listener.onFrame(frame)) {
-        remainingTickCount = MAX_SILENT_TICK_COUNT;
-        replayTickCount = OVERLAP_TICK_COUNT;
+          && lastRequest != null) {
+        handleFrame(frame, lastRequest);
+      } else if (message instanceof ControlMessage.Failure failure
+          && failure.error().code() == ErrorCode.OVERLOADED) {
         failureCount = 0;
+        listener.onRefusal();
+        source.close();
       }
     }
 

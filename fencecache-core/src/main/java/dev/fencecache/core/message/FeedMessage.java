@@ -6,7 +6,6 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.SlotSet;
 import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The feed, with which cache nodes keep near caches current: every fence, and the values of the hot
@@ -20,36 +19,56 @@ public sealed interface FeedMessage extends Message {
   /** How far back a subscription can start. */
   int RETAINED_TICK_COUNT = 60;
 
-  /** How long the nodes keep the feed running after a client's last request. */
-  int MAX_DEMAND_TICK_COUNT = 160;
+  /** The most sample lists in one request. */
+  int MAX_SAMPLE_LIST_COUNT = 128;
 
   long historyId();
 
-  /** Whose segments a subscription has. Each includes the earlier ones; the order is fixed. */
+  /** Whose segments a subscription has. The order is fixed. */
   enum Scope {
     NODE,
-    GROUP,
     CLUSTER
   }
 
   /**
-   * Opens or renews the connection's subscription. One-way; {@link Frame}s follow.
+   * Opens or renews the connection's subscription. One-way; {@link Frame}s follow, or a failure
+   * with {@code OVERLOADED} if the receiver already has {@code maxClientCount} clients.
    *
    * @param replayTickCount how many past ticks a new subscription starts with, without entries
-   * @param demandTickCount how long the receiver is to keep the feed running
-   * @param samples a client's reads since its previous request, or null from a node
+   * @param maxClientCount 0 from a cache node, which is never refused
+   * @param samples the reads of the sender or of its subscribers since its previous request
+   * @param vacancies from a collector, those among the receiver's slots
    */
   record Subscribe(
       long historyId,
       Scope scope,
       int replayTickCount,
-      int demandTickCount,
+      int maxClientCount,
       Demand demand,
-      @Nullable ReadSamples samples)
+      List<ReadSamples> samples,
+      List<Vacancy> vacancies)
       implements FeedMessage, ReaderMessage {
     public Subscribe {
       Limits.checkRange("replay_tick_count", replayTickCount, 0, RETAINED_TICK_COUNT);
-      Limits.checkRange("demand_tick_count", demandTickCount, 0, MAX_DEMAND_TICK_COUNT);
+      Limits.checkRange("max_client_count", maxClientCount, 0, Integer.MAX_VALUE);
+    }
+
+    public boolean isFromClient() {
+      return maxClientCount > 0;
+    }
+  }
+
+  /**
+   * Slots of which a collector has no current report from rank 0. It affects only who reports them.
+   *
+   * @param rank the better ranks are silent
+   * @param served whether {@code rank} reports the slots
+   * @param through the end of the latest range of {@code rank} or better, or -1 without one
+   */
+  record Vacancy(int rank, boolean served, long through, int[] slots) {
+    public Vacancy {
+      Limits.checkRange("rank", rank, 0, Byte.MAX_VALUE);
+      Limits.checkRange("through", through, -1, Long.MAX_VALUE);
     }
   }
 
@@ -72,14 +91,8 @@ public sealed interface FeedMessage extends Message {
    * write.
    *
    * @param fences pairs of a key hash and a position
-   * @param demand the highest among the node's own clients
    */
-  record Segment(
-      List<Range> ranges,
-      long[] fences,
-      List<HotEntry> entries,
-      Demand demand,
-      List<ReadSamples> samples) {
+  record Segment(List<Range> ranges, long[] fences, List<HotEntry> entries) {
     public Segment {
       Limits.checkRange("unpaired_fence_count", fences.length % 2, 0, 0);
     }
@@ -88,14 +101,8 @@ public sealed interface FeedMessage extends Message {
       return fences.length / 2;
     }
 
-    /** Returns the ranges and fences with {@code otherEntries}, and without statistics. */
     public Segment withEntries(List<HotEntry> otherEntries) {
-      return entries.isEmpty()
-              && otherEntries.isEmpty()
-              && samples.isEmpty()
-              && demand.equals(Demand.NONE)
-          ? this
-          : new Segment(ranges, fences, otherEntries, Demand.NONE, List.of());
+      return new Segment(ranges, fences, otherEntries);
     }
   }
 
@@ -151,12 +158,17 @@ public sealed interface FeedMessage extends Message {
     }
   }
 
-  /** The key hashes of a uniform sample of {@code readCount} reads. */
-  record ReadSamples(int readCount, long[] keyHashes) {
+  /**
+   * A uniform sample of {@code sampleCount} among {@code readCount} reads.
+   *
+   * @param keyHashes the samples that concern the receiver
+   */
+  record ReadSamples(int readCount, int sampleCount, long[] keyHashes) {
     public static final int MAX_SAMPLE_COUNT = 256;
 
     public ReadSamples {
       Limits.checkRange("read_count", readCount, 0, Integer.MAX_VALUE);
+      Limits.checkRange("sample_count", sampleCount, keyHashes.length, MAX_SAMPLE_COUNT);
     }
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.SlotSet;
-import dev.fencecache.core.message.FeedMessage.Demand;
 import dev.fencecache.core.message.FeedMessage.Range;
 import dev.fencecache.core.message.FeedMessage.Segment;
 import dev.fencecache.simulatedruntime.database.CommittedWrite;
@@ -51,7 +50,6 @@ class RangeCheckerTest {
   private void checkSegment(long fence) {
     List<Range> ranges = List.of(new Range(4, 5, 0, new int[] {KEY.getSlot()}));
     long[] fences = {KEY.getHash(), fence};
-    checker.checkSegment(
-        "cache", HISTORY_ID, new Segment(ranges, fences, List.of(), Demand.NONE, List.of()));
+    checker.checkSegment("cache", HISTORY_ID, new Segment(ranges, fences, List.of()));
   }
 }

@@ -200,7 +200,10 @@ public final class LoadGenerator {
               (outcome, rows) -> {
                 long endMicros = pending.finishRequest(outcome, rows);
                 if (outcome == Outcome.OK) {
-                  scheduleReadsAfterWrite(commit, endMicros); } }); }
+                  scheduleReadsAfterWrite(commit, endMicros);
+                }
+              });
+    }
     recorder.watchRequest(pending);
   }
 

@@ -1,10 +1,9 @@
 package dev.fencecache.workload.system;
 
-import dev.fencecache.client.ReadResult;
-import java.util.concurrent.Future;
 import dev.fencecache.client.CommitResult;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.KeyResult;
+import dev.fencecache.client.ReadResult;
 import dev.fencecache.client.Session;
 import dev.fencecache.client.Transaction;
 import dev.fencecache.client.exception.CommitOutcomeUnknownException;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;

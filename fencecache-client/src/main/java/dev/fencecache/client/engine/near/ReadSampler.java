@@ -37,6 +37,6 @@ final class ReadSampler {
     sampleCount.set(0);
     double share = Math.min(1, keyHashes.length() / (double) Math.max(1, readCount));
     sampledHashLimit = (long) (share * (double) Long.MAX_VALUE);
-    return new ReadSamples((int) Math.min(Integer.MAX_VALUE, readCount), samples);
+    return new ReadSamples((int) Math.min(Integer.MAX_VALUE, readCount), samples.length, samples);
   }
 }

@@ -267,6 +267,11 @@ public final class Router {
     return batcher.selectFirstHop(target);
   }
 
+  /** Returns the cache nodes in the order of the member list. */
+  public List<Peer> listCacheNodes() {
+    return List.of(cacheNodes);
+  }
+
   public HedgeDelay getReplicaHedgeDelay() {
     return replicaHedgeDelay;
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fencecache.client.engine.ClientSettings;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
-import dev.fencecache.core.message.FeedMessage.Demand;
 import dev.fencecache.core.message.FeedMessage.Range;
 import dev.fencecache.core.message.FeedMessage.Segment;
 import dev.fencecache.simulatedruntime.SimulatedNetwork;
@@ -38,7 +37,7 @@ class SegmentHistoryTest {
 
   private void applyRange(long historyId, long after, long through) {
     List<Range> ranges = List.of(new Range(after, through, 0, new int[] {KEY.getSlot()}));
-    var segment = new Segment(ranges, new long[0], List.of(), Demand.NONE, List.of());
+    var segment = new Segment(ranges, new long[0], List.of());
     cache.applySegment(historyId, segment, (slot, rank) -> {});
   }
 }

@@ -7,9 +7,11 @@ import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.FeedMessage;
 import dev.fencecache.core.message.FeedMessage.HotEntriesRequest;
+import dev.fencecache.core.message.FeedMessage.Scope;
 import dev.fencecache.core.message.FeedMessage.Subscribe;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.core.runtime.Timer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
@@ -23,6 +25,10 @@ public final class FeedService {
 
   private static final RequestError STOPPED_ERROR =
       RequestError.of(ErrorCode.UNAVAILABLE, "the feed is not running");
+
+  private static final RequestError PERMISSION_ERROR =
+      RequestError.of(
+          ErrorCode.PERMISSION_DENIED, "this subscription requires permission=" + Permission.NODE);
 
   private final NodeContext context;
   private final FeedSource source;
@@ -49,10 +55,13 @@ public final class FeedService {
 
   /** Serves a message whose {@code historyId} the caller has checked. */
   public void handleMessage(Connection connection, FeedMessage message) {
-    if (feed == null
-        && layout != null
-        && message instanceof Subscribe request
-        && request.demandTickCount() > 0) {
+    if (message instanceof Subscribe request
+        && (request.scope() == Scope.NODE || !request.isFromClient())
+        && !connection.hasPermission(Permission.NODE)) {
+      connection.send(new ControlMessage.Failure(0, PERMISSION_ERROR));
+      return;
+    }
+    if (feed == null && layout != null && message instanceof Subscribe) {
       feed = new RunningFeed(context, source, readListener, layout.get());
       timer = context.scheduleRepeating(FeedMessage.TICK.toNanos(), this::handleTick);
     }

@@ -13,38 +13,37 @@ import dev.fencecache.core.message.FeedMessage.Subscribe;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.NodeContext;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** A cache node's part of the feed, for as long as any client of the cluster subscribes. */
-final class RunningFeed implements FeedExchange.Listener {
+/**
+ * A cache node's part of the feed, for as long as any client of the cluster subscribes. It sends
+ * its segments to the collectors, and serves the whole feed only while that has subscribers.
+ */
+final class RunningFeed {
 
-  // Limits for the whole cluster, of which each node has an equal share.
+  // For the whole cluster, of which each node has an equal share.
   private static final double MAX_ENTRY_BYTES_PER_SECOND = 16 << 20;
-  private static final double MAX_SAMPLES_PER_SECOND = 65_536;
 
-  private static final int MAX_SAMPLE_LISTS_PER_TICK = 64;
   private static final int PAGE_BYTES = 64 * 1024;
   private static final int DEMAND_WINDOW_TICK_COUNT = 40;
-  // Each hop shortens a demand, so that nodes do not keep each other running.
-  private static final int DEMAND_TICKS_PER_HOP = 20;
+  // The segments continue meanwhile, so that the successor of a failed collector finds no gap.
+  private static final int MAX_IDLE_TICK_COUNT = 160;
 
   private final NodeContext context;
   private final long historyId;
   private final ObjIntConsumer<Key> readListener;
   private final SlotReporter reporter;
   private final HotSet hotSet;
-  private final FeedSubscriptions subscriptions;
-  private final FeedExchange exchange;
-  private List<ReadSamples> clientSamples = new ArrayList<>();
-  private int[] ranks;
+  private final FeedSubscriptions collectors;
+  private @Nullable FeedDistributor distributor;
+  private FeedLayout layout;
   private TokenBucket entryBudget;
-  private TokenBucket sampleBudget;
-  // The highest demand on any node: in this window, and in this and the previous one.
+  // The highest demand of any collector: in this window, and in this and the previous one.
   private Demand windowDemand = Demand.NONE;
   private Demand clusterDemand = Demand.NONE;
-  private int remainingTickCount;
+  private int idleTickCount;
   private long tick;
 
   RunningFeed(
@@ -54,41 +53,42 @@ final class RunningFeed implements FeedExchange.Listener {
     this.readListener = readListener;
     reporter = new SlotReporter(source);
     hotSet = new HotSet(source);
-    subscriptions = new FeedSubscriptions(context);
-    exchange = new FeedExchange(context, historyId, this);
+    collectors = new FeedSubscriptions(context);
     setLayout(layout);
   }
 
-  void setLayout(FeedLayout layout) {
-    int nodeCount = Math.max(1, layout.nodes().size());
-    double bytesPerSecond = MAX_ENTRY_BYTES_PER_SECOND / nodeCount;
-    double samplesPerSecond = MAX_SAMPLES_PER_SECOND / nodeCount;
+  void setLayout(FeedLayout newLayout) {
+    layout = newLayout;
+    double bytesPerSecond =
+        MAX_ENTRY_BYTES_PER_SECOND / Math.max(1, layout.placement().getCacheNodes().size());
     entryBudget =
         new TokenBucket(
             context.getClock(), bytesPerSecond, 2 * HotSet.MAX_ENTRY_BYTES + bytesPerSecond / 10);
-    sampleBudget = new TokenBucket(context.getClock(), samplesPerSecond, samplesPerSecond);
-    ranks = layout.ranks();
-    reporter.setRanks(ranks, layout.copyCount());
+    reporter.setRanks(layout.ranks(), layout.placement().getCopyCount());
     hotSet.setStoredSlotCount(layout.storedSlotCount());
-    exchange.setNodes(layout.nodes());
+    if (distributor != null) {
+      distributor.setLayout(layout);
+    }
   }
 
   void addSubscriber(Connection connection, Subscribe request) {
-    subscriptions.addSubscriber(connection, request);
-    remainingTickCount = Math.max(remainingTickCount, request.demandTickCount());
-    ReadSamples samples = request.samples();
-    if (samples != null && clientSamples.size() < MAX_SAMPLE_LISTS_PER_TICK) {
-      int count = (int) Math.min(samples.keyHashes().length, sampleBudget.getAvailableTokens());
-      // A few samples for many reads would make their keys look hot.
-      if (count > samples.keyHashes().length / 8 && sampleBudget.tryAcquire(count)) {
-        clientSamples.add(
-            new ReadSamples(samples.readCount(), Arrays.copyOf(samples.keyHashes(), count)));
+    if (request.scope() == Scope.CLUSTER) {
+      if (distributor == null) {
+        distributor = new FeedDistributor(context, historyId, layout, request.replayTickCount());
       }
+      distributor.addSubscriber(connection, request);
+    } else if (collectors.tryAddSubscriber(connection, request)) {
+      windowDemand = windowDemand.mergeWith(request.demand());
+      clusterDemand = clusterDemand.mergeWith(request.demand());
+      request.samples().forEach(this::addSamples);
     }
   }
 
   void removeSubscriber(Connection connection) {
-    subscriptions.removeSubscriber(connection);
+    collectors.removeSubscriber(connection);
+    if (distributor != null) {
+      distributor.removeSubscriber(connection);
+    }
   }
 
   void recordFill(Key key) {
@@ -118,56 +118,36 @@ final class RunningFeed implements FeedExchange.Listener {
       clusterDemand = windowDemand;
       windowDemand = Demand.NONE;
     }
-    Demand clientDemand = subscriptions.computeClientDemand();
-    addStatistics(clientDemand, clientSamples);
+    collectors.expireSubscribers();
     hotSet.continuePass(clusterDemand);
-    SlotReporter.Report report = reporter.createReport();
+    SlotReporter.Report report = reporter.createReport(collectors.listVacancies());
     List<HotEntry> entries =
         hotSet.takeChangedEntries(reporter::isReported, clusterDemand, entryBudget);
-    subscriptions.addSegment(
-        Scope.NODE,
-        new Segment(report.ranges(), report.fences(), entries, clientDemand, clientSamples));
-    clientSamples = new ArrayList<>();
-    subscriptions.sendFrames();
-    exchange.handleTick();
-    return --remainingTickCount > 0;
+    collectors.addSegment(new Segment(report.ranges(), report.fences(), entries));
+    collectors.sendFrames();
+    if (distributor != null && !distributor.handleTick()) {
+      distributor.close();
+      distributor = null;
+    }
+    idleTickCount = collectors.isEmpty() && distributor == null ? idleTickCount + 1 : 0;
+    return idleTickCount < MAX_IDLE_TICK_COUNT;
   }
 
   void close() {
-    subscriptions.close();
-    exchange.close();
+    collectors.close();
+    if (distributor != null) {
+      distributor.close();
+    }
   }
 
-  @Override
-  public Subscribe createRequest(Scope scope, int replayTickCount) {
-    return new Subscribe(
-        historyId,
-        scope,
-        replayTickCount,
-        Math.max(0, remainingTickCount - DEMAND_TICKS_PER_HOP),
-        subscriptions.computeClientDemand(),
-        null);
-  }
-
-  @Override
-  public void onSegment(Scope scope, Segment segment) {
-    subscriptions.addSegment(scope, segment);
-    segment.ranges().forEach(reporter::observeRange);
-    addStatistics(segment.demand(), segment.samples());
-  }
-
-  private void addStatistics(Demand demand, List<ReadSamples> sampleLists) {
-    windowDemand = windowDemand.mergeWith(demand);
-    clusterDemand = clusterDemand.mergeWith(demand);
-    for (ReadSamples samples : sampleLists) {
-      hotSet.addTotalReads(samples.readCount());
-      float weight = (float) samples.readCount() / samples.keyHashes().length;
-      for (long keyHash : samples.keyHashes()) {
-        int slot = Key.computeSlot(keyHash);
-        Key key = ranks[slot] < 0 ? null : hotSet.addSample(keyHash, weight, clusterDemand);
-        if (key != null && reporter.isReported(slot)) {
-          readListener.accept(key, Math.round(weight));
-        }
+  private void addSamples(ReadSamples samples) {
+    hotSet.addTotalReads(samples.readCount());
+    float weight = (float) samples.readCount() / samples.sampleCount();
+    for (long keyHash : samples.keyHashes()) {
+      int slot = Key.computeSlot(keyHash);
+      Key key = layout.ranks()[slot] < 0 ? null : hotSet.addSample(keyHash, weight, clusterDemand);
+      if (key != null && reporter.isReported(slot)) {
+        readListener.accept(key, Math.round(weight));
       }
     }
   }

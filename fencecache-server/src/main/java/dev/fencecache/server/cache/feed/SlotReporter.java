@@ -3,6 +3,7 @@ package dev.fencecache.server.cache.feed;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.message.FeedMessage.Range;
 import dev.fencecache.core.message.FeedMessage.Segment;
+import dev.fencecache.core.message.FeedMessage.Vacancy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -12,39 +13,38 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which slots this node reports, and lists their ranges and fences. A node reports a slot
- * while the feed has no current report from a better rank. Two reports of one slot are harmless.
+ * while a collector has no current report from a better rank. Two reports of one slot are harmless.
  */
 final class SlotReporter {
 
-  private static final int SILENT_TICKS_PER_RANK = 4;
-  // The other nodes' reports need this long to arrive after the feed starts.
-  private static final int STARTING_TICK_COUNT = 10;
+  static final long NO_POSITION = -1;
+
+  /** A report does not count if this node had passed it one to two such intervals ago. */
+  static final int LAG_TICK_COUNT = 20;
+
   // Until its hot set is known, a restarted node leaves its slots to the next rank.
   private static final int WARM_UP_TICK_COUNT = 600;
   // A rank without values pushes none, so it keeps the slots only until writers have reconnected.
   private static final int RECONNECTION_TICK_COUNT = 100;
 
-  // A report does not count if this node had passed it one to two such intervals ago.
-  private static final int LAG_TICK_COUNT = 20;
   private static final int MAX_FENCES_PER_SLOT = 32;
   private static final int MAX_SEARCHED_COUNT = 32;
-  private static final long NO_POSITION = -1;
 
   private static final class TrackedSlot {
     final int slot;
     int rank;
-    long betterReportTick;
-    long worseReportTick;
+    // The latest ticks at which a collector asked for this node's report, and had a worse rank's.
+    long requestedTick = -1;
+    long servedTick = -1;
     long heardPosition = NO_POSITION;
     long sampledPosition = NO_POSITION;
     long olderPosition = NO_POSITION;
+    long oldestPosition = NO_POSITION;
     // The range of this node's latest report, or null if it does not report the slot.
     @Nullable Interval interval;
 
-    TrackedSlot(int slot, long tick) {
+    TrackedSlot(int slot) {
       this.slot = slot;
-      worseReportTick = tick + STARTING_TICK_COUNT - SILENT_TICKS_PER_RANK;
-      betterReportTick = tick + 2 * STARTING_TICK_COUNT;
     }
   }
 
@@ -75,8 +75,7 @@ final class SlotReporter {
         slotsByNumber[slot] = null;
         continue;
       }
-      TrackedSlot tracked =
-          Objects.requireNonNullElse(slotsByNumber[slot], new TrackedSlot(slot, tick));
+      TrackedSlot tracked = Objects.requireNonNullElse(slotsByNumber[slot], new TrackedSlot(slot));
       tracked.rank = ranks[slot];
       slotsByNumber[slot] = tracked;
       slots.add(tracked);
@@ -87,28 +86,10 @@ final class SlotReporter {
     return findInterval(slot) != null;
   }
 
-  /** Records another node's report. */
-  void observeRange(Range range) {
-    for (int slot : range.slots()) {
-      TrackedSlot tracked = slotsByNumber[slot];
-      if (tracked == null) {
-        continue;
-      }
-      tracked.heardPosition = Math.max(tracked.heardPosition, range.through());
-      if (range.through() < tracked.olderPosition) {
-        continue;
-      }
-      if (range.rank() < tracked.rank) {
-        tracked.betterReportTick = tick;
-      } else if (range.rank() < copyCount || tick < RECONNECTION_TICK_COUNT) {
-        tracked.worseReportTick = tick;
-      }
-    }
-  }
-
-  /** Starts the next tick, and returns its report. */
-  Report createReport() {
+  /** Starts the next tick, and returns its report for collectors with {@code vacancies}. */
+  Report createReport(List<Vacancy> vacancies) {
     tick++;
+    vacancies.forEach(this::applyVacancy);
     intervals.clear();
     int reportedCount = 0;
     long lowestAfter = Long.MAX_VALUE;
@@ -128,9 +109,31 @@ final class SlotReporter {
         listRanges(complete), complete ? fences.fields.build().toArray() : new long[0]);
   }
 
+  private void applyVacancy(Vacancy vacancy) {
+    for (int slot : vacancy.slots()) {
+      TrackedSlot tracked = slotsByNumber[slot];
+      if (tracked == null) {
+        continue;
+      }
+      boolean lagging =
+          vacancy.through() != NO_POSITION && vacancy.through() < tracked.olderPosition;
+      if (tracked.rank <= vacancy.rank() + (lagging ? 1 : 0)) {
+        tracked.requestedTick = tick;
+        tracked.heardPosition = vacancy.through();
+      }
+      if (vacancy.served()
+          && !lagging
+          && tracked.rank < vacancy.rank()
+          && (vacancy.rank() < copyCount || tick < RECONNECTION_TICK_COUNT)) {
+        tracked.servedTick = tick;
+      }
+    }
+  }
+
   private @Nullable Interval advanceSlot(TrackedSlot tracked) {
     long position = source.getAppliedPosition(tracked.slot);
     if (tick % LAG_TICK_COUNT == 0) {
+      tracked.oldestPosition = tracked.olderPosition;
       tracked.olderPosition = tracked.sampledPosition;
       tracked.sampledPosition = position;
     }
@@ -161,18 +164,20 @@ final class SlotReporter {
   }
 
   private boolean shouldReport(TrackedSlot tracked) {
-    return (tracked.rank == 0
-            || tick - tracked.betterReportTick > (long) SILENT_TICKS_PER_RANK * tracked.rank)
-        && (tracked.interval != null
-            || tick > WARM_UP_TICK_COUNT
-            || tick - tracked.worseReportTick > SILENT_TICKS_PER_RANK);
+    return (tracked.rank == 0 || tracked.requestedTick == tick)
+        && (tracked.interval != null || tick > WARM_UP_TICK_COUNT || tracked.servedTick != tick);
   }
 
   /** Overlaps the previous reporter's last ranges, which some subscribers may have missed. */
-  private static long findTakeoverPosition(TrackedSlot tracked, long position) {
+  private long findTakeoverPosition(TrackedSlot tracked, long position) {
+    long heardPosition = tracked.requestedTick == tick ? tracked.heardPosition : NO_POSITION;
+    // A collector that has replaced a failed one does not know how far that one's subscribers came.
+    long pastPosition =
+        heardPosition == NO_POSITION && tracked.oldestPosition >= 0
+            ? tracked.oldestPosition
+            : tracked.olderPosition;
     return Math.min(
-        tracked.heardPosition == NO_POSITION ? position : tracked.heardPosition,
-        tracked.olderPosition < 0 ? position : tracked.olderPosition);
+        heardPosition < 0 ? position : heardPosition, pastPosition < 0 ? position : pastPosition);
   }
 
   /** Without its fences a range is empty, which subscribers see as a gap. */

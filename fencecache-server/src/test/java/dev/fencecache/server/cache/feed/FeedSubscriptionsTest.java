@@ -25,7 +25,8 @@ import org.junit.jupiter.api.Test;
 
 /** Each test starts with two subscribers, one of which has stopped reading its connection. */
 class FeedSubscriptionsTest {
-  private static final Subscribe REQUEST = new Subscribe(1, Scope.CLUSTER, 0, 1, Demand.NONE, null);
+  private static final Subscribe REQUEST =
+      new Subscribe(1, Scope.CLUSTER, 0, 2, Demand.NONE, List.of(), List.of());
   private static final HotEntry ENTRY =
       new HotEntry(Key.of("a"), new Answer(1, new byte[1], 1, 1, 1), 1, Demand.NONE);
 
@@ -41,7 +42,7 @@ class FeedSubscriptionsTest {
     network.runFor(FeedMessage.TICK);
     slow.process.pause();
     while (slow.connection.isWritable()) {
-      subscriptions.addSubscriber(slow.connection, REQUEST);
+      subscriptions.tryAddSubscriber(slow.connection, REQUEST);
       runTicks(1);
     }
   }
@@ -72,7 +73,7 @@ class FeedSubscriptionsTest {
   void sendsTheFramesOfTwoClientsAtDifferentTimes() {
     slow.process.resume();
     runTicks(2);
-    subscriptions.addSegment(Scope.NODE, healthy.segments.getLast());
+    subscriptions.addSegment(healthy.segments.getLast());
 
     subscriptions.sendFrames();
     network.runFor(Duration.ofMillis(4));
@@ -85,11 +86,9 @@ class FeedSubscriptionsTest {
   /** Asserts that the healthy subscriber gets each segment, with its value, within its tick. */
   private void runTicks(int count) {
     for (int index = 0; index < count; index++) {
-      subscriptions.addSubscriber(healthy.connection, REQUEST);
-      subscriptions.addSegment(
-          Scope.NODE,
-          new Segment(
-              List.of(), new long[] {1, tickCount++}, List.of(ENTRY), Demand.NONE, List.of()));
+      subscriptions.tryAddSubscriber(healthy.connection, REQUEST);
+      subscriptions.addSegment(new Segment(List.of(), new long[] {1, tickCount++}, List.of(ENTRY)));
+      subscriptions.expireSubscribers();
       subscriptions.sendFrames();
       network.runFor(FeedMessage.TICK);
       assertThat(healthy.segments).hasSize((int) tickCount);

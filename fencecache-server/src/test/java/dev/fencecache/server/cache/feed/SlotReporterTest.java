@@ -6,6 +6,7 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.message.FeedMessage.Range;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,11 +28,11 @@ class SlotReporterTest {
     ranks[KEY.getSlot()] = 0;
     reporter.setRanks(ranks, /* copyCount= */ 2);
     for (int tick = 0; tick < 20; tick++) {
-      reporter.createReport();
+      reporter.createReport(List.of());
     }
 
     appliedPosition = writeCount;
-    SlotReporter.Report report = reporter.createReport();
+    SlotReporter.Report report = reporter.createReport(List.of());
 
     assertThat(report.fences()).hasSize(2 * expectedFenceCount);
     assertThat(report.ranges()).hasSize(1);
