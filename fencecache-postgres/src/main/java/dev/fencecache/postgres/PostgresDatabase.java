@@ -88,6 +88,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private final CommitQueue reservedCommitQueue;
 
   private final LogCleaner cleaner;
+  private final ListingMaintainer listingMaintainer;
   private final PermitDrawer permitDrawer;
   private final TableMonitor tableMonitor;
   private LogPosition head = new LogPosition(LogPosition.NO_HISTORY, 0);
@@ -129,6 +130,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
         new CommitQueue(context, executor, catalogCache, settings.requestRetention());
     tableMonitor = new TableMonitor(context, executor);
     permitDrawer = new PermitDrawer(executor, sequencer);
+    listingMaintainer = new ListingMaintainer(executor, sequencer);
     cleaner = new LogCleaner(executor, catalogCache, settings);
   }
 
@@ -519,6 +521,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     if (isPrimary()) {
       replication.startBarrierIfNeeded();
       tableMonitor.pollTables();
+      listingMaintainer.resumeSteps();
       Outbox outbox = getOutbox();
       long expiredPosition = findRetainedPosition(OUTBOX_RETENTION);
       outbox.truncateThrough(
@@ -536,11 +539,15 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     @Override
     public void onNewLog(LogPosition checkpoint) {
       replication.onNewLog(checkpoint);
+      listingMaintainer.onPrefixInvalidation();
     }
 
     @Override
     public void onPage(Page page) {
       replication.onPage(page.end().position(), page.keys(), !page.prefixes().isEmpty());
+      if (!page.prefixes().isEmpty()) {
+        listingMaintainer.onPrefixInvalidation();
+      }
     }
 
     @Override

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,7 @@ final class RowQuery {
   /** The key has no version yet, as after a change to its definition or tables. Read it again. */
   record Untracked(Definition definition) implements Result {}
 
-  /** The statement timed out, usually while it waited for a lock. */
+  /** The statement timed out, usually while it waited for a lock, or a listing is behind. */
   record Blocked(Definition definition, String detail) implements Result {}
 
   /** The key cannot be served until someone changes the database. */
@@ -104,6 +105,7 @@ final class RowQuery {
           "lock_timeout=1s");
 
   private static final int MAX_RETRY_COUNT = 2;
+  private static final Duration LISTING_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration PARTITION_LOCK_TIMEOUT = Duration.ofMillis(2);
 
   private final CatalogCache catalogCache;
@@ -150,12 +152,7 @@ final class RowQuery {
     var results = new HashMap<Key, Result>();
     for (var entry : primaryKeysByDefinition.entrySet()) {
       var remaining =
-          queryKeys(
-                  connection,
-                  catalog,
-                  entry.getKey(),
-                  entry.getValue().values(),
-                  new ByteBudget(maxBytes))
+          awaitResults(connection, catalog, entry.getKey(), entry.getValue().values(), maxBytes)
               .iterator();
       for (Key key : entry.getValue().keySet()) {
         if (!remaining.hasNext()) {
@@ -199,6 +196,27 @@ final class RowQuery {
       results.putAll(readRows(connection, sortedKeys, maxBytes));
     }
     return results;
+  }
+
+  /** Like {@link #queryKeys}, but waits for a listing that is behind as long as for a lock. */
+  private List<Result> awaitResults(
+      Connection connection,
+      TableCatalog catalog,
+      Definition definition,
+      Collection<@Nullable String> primaryKeys,
+      long maxBytes)
+      throws SQLException {
+    long deadlineNanos = System.nanoTime() + lockTimeout.toNanos();
+    while (true) {
+      List<Result> results =
+          queryKeys(connection, catalog, definition, primaryKeys, new ByteBudget(maxBytes));
+      if (!(definition instanceof CachedView view && view.listing() != null)
+          || results.stream().noneMatch(Blocked.class::isInstance)
+          || deadlineNanos - System.nanoTime() < LISTING_POLL_INTERVAL.toNanos()) {
+        return results;
+      }
+      LockSupport.parkNanos(LISTING_POLL_INTERVAL.toNanos());
+    }
   }
 
   /** Returns a result per primary key, until {@code budget} is exceeded. */
@@ -381,8 +399,7 @@ final class RowQuery {
     List<Row> rows = resultSets.get(1);
     budget.remainingBytes -=
         rows.stream().mapToLong(row -> row.getLong("total_bytes")).max().orElseThrow();
-    boolean isTemplate =
-        definition instanceof CachedView view && !view.listAllReferences().isEmpty();
+    boolean isTemplate = definition instanceof CachedView view && view.hasTemplates();
     keepReturnedKeys(connection, rows);
     var results = new Result[rows.size()];
     rows.forEach(
@@ -422,6 +439,9 @@ final class RowQuery {
   }
 
   private static Result decodeResult(Definition definition, boolean isTemplate, Row row) {
+    if (!row.isNull("delay")) {
+      return new Blocked(definition, definition.describeName() + " " + row.getString("delay"));
+    }
     // A write that follows the end of a history gets its version from the next one.
     if (hasReturnedKey(row) || row.isTrue("follows_history")) {
       return new Untracked(definition);
@@ -481,7 +501,7 @@ final class RowQuery {
         Sql.wrapInTransaction(
             """
       WITH RECURSIVE head AS MATERIALIZED (
-        SELECT b.history_id, b.position, b.snapshot, t.key_prefix, t AS cached
+        SELECT b.history_id, b.position, b.snapshot, t.key_prefix, t AS cached, %s AS delay
           FROM (SELECT * FROM fencecache.batch ORDER BY position DESC LIMIT 1) b,
                fencecache.cached_table t
          WHERE t.key_prefix = ? AND t.fingerprint_id = '%s' AND fencecache.is_tracked(t)
@@ -496,7 +516,7 @@ final class RowQuery {
                LATERAL (SELECT CASE WHEN w.primary_key IS NOT NULL THEN substr(%s, 1, %s) END
                         OFFSET 0) computed (value)
          WHERE previous.index < ? AND previous.total_bytes <= ?)
-      SELECT w.index, w.value, w.total_bytes, head.history_id, head.position, v.unsequenced_id,
+      SELECT w.index, w.value, w.total_bytes, head.history_id, head.position, head.delay, v.unsequenced_id,
              CASE WHEN v.unsequenced_id IS NOT NULL THEN head.key_prefix || w.primary_key END AS unsequenced_key,
              CASE WHEN v.unsequenced_id IS NOT NULL AND NOT pg_is_in_recovery()
                   THEN NOT (SELECT fencecache.has_current_history()) ELSE false END AS follows_history,
@@ -507,6 +527,7 @@ final class RowQuery {
       %s
       """
                 .formatted(
+                    definition.createDelayExpression(),
                     fingerprintId,
                     definition.createValueExpression(conditionFactory),
                     Limits.MAX_VALUE_BYTES + 1,

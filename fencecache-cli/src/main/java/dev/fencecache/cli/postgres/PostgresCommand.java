@@ -236,6 +236,9 @@ public final class PostgresCommand {
         connection -> {
           var installer = new Installer(connection, options.allowedPublications);
           String script = planner.planScript(installer, connection);
+          for (String warning : installer.getWarnings()) {
+            console.getErr().println("Warning: " + Console.escapeControlCharacters(warning));
+          }
           if (options.dryRun) {
             console.printLine("%s", script.stripTrailing());
           } else {

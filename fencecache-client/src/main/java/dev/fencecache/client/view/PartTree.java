@@ -1,5 +1,8 @@
 package dev.fencecache.client.view;
 
+import static dev.fencecache.core.data.ViewTemplate.MAX_KEY_COUNT;
+import static dev.fencecache.core.data.ViewTemplate.MAX_LEVEL_COUNT;
+
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.RequestRejectedException;
 import dev.fencecache.core.data.ErrorCode;
@@ -9,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The distinct parts that one root reaches with the answers read so far, within the limits. */
 final class PartTree {
-  static final int MAX_LEVEL_COUNT = 5;
-  static final int MAX_KEY_COUNT = 1000;
   static final int MAX_BYTES = 16 << 20;
 
   final Part root;

@@ -13,6 +13,12 @@ import java.util.List;
  * answer's version, which every cache stores and the origin signs. No row's version reaches it.
  */
 public final class ViewTemplate {
+  /** The most levels of one expansion, counting its root. */
+  public static final int MAX_LEVEL_COUNT = 5;
+
+  /** The most distinct keys of one expansion, counting its root. */
+  public static final int MAX_KEY_COUNT = 1000;
+
   private static final long VERSION_FLAG = 1L << 62;
   private static final int REFERENCE_HEADER_BYTES = Integer.BYTES + Short.BYTES;
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
+import dev.fencecache.postgres.schema.Definition.Source;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,7 +28,7 @@ public final class AffectedViews {
     var hashes = new HashSet<Long>();
     for (Definition definition : catalog.definitions()) {
       if (definition instanceof CachedView view) {
-        for (CachedView part : view.streamParts().toList()) {
+        for (Source part : view.listSources()) {
           if (tableMarkers.contains(formatMarker(part.table()))) {
             hashes.add(hashPrefix(view));
           }
@@ -49,11 +50,12 @@ public final class AffectedViews {
     return "<" + table.toSql().hashCode() + ">";
   }
 
-  private static long hashViewKey(
-      CachedView view, CachedView part, CachedTable table, String rowKey) {
+  private static long hashViewKey(CachedView view, Source part, CachedTable table, String rowKey) {
     byte[] viewKey =
         (view.keyPrefix() + rowKey.substring(table.keyPrefix().length())).getBytes(UTF_8);
-    return part.key().equals(table.key()) && viewKey.length <= Limits.MAX_KEY_BYTES
+    return view.listing() == null
+            && part.key().equals(table.key())
+            && viewKey.length <= Limits.MAX_KEY_BYTES
         ? Key.wrap(viewKey).getHash()
         : hashPrefix(view);
   }

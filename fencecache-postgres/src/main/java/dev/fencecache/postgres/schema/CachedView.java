@@ -1,21 +1,25 @@
 package dev.fencecache.postgres.schema;
 
-import dev.fencecache.postgres.schema.Selection.Filter;
-import dev.fencecache.postgres.schema.Selection.SortKey;
+import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.schema.ViewOptions.AggregateOptions;
+import dev.fencecache.postgres.schema.ViewOptions.JoinOptions;
 import dev.fencecache.postgres.schema.ViewOptions.ReferenceOptions;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Read-only keys whose values are made of the rows that hold the key in their own columns.
+ * Read-only keys whose values come from several rows.
  *
- * @param list whether the value is an array of all such rows of {@code table}
+ * @param key without the page number
+ * @param list whether the value is an array of all rows with the key
  * @param selection its sort keys order the rows totally
- * @param embeds lists with the same key, each of which is a field of the value
+ * @param embeds lists that belong to one row of {@code table}, each of which is a field of its
+ *     value
+ * @param listing null if every row holds the key in its own columns, so that a trigger can name it
  */
 public record CachedView(
     String name,
@@ -24,8 +28,15 @@ public record CachedView(
     boolean list,
     Selection selection,
     List<Reference> references,
-    List<CachedView> embeds)
+    List<CachedView> embeds,
+    List<Aggregate> aggregates,
+    @Nullable Listing listing)
     implements Definition {
+
+  /** Schema formats 3 and 4 store no {@code aggregates}. */
+  public CachedView {
+    aggregates = Objects.requireNonNullElse(aggregates, List.of());
+  }
 
   /** The field {@code name} holds the key of another view, which is in the columns {@code key}. */
   public record Reference(String name, String viewName, KeyColumns key) {}
@@ -41,7 +52,15 @@ public record CachedView(
 
   @Override
   public List<Source> listSources() {
-    return streamParts().map(CachedView::createSource).toList();
+    if (listing != null) {
+      return new JoinGraph(this, listing).listSources();
+    }
+    return Stream.concat(
+            streamParts().map(CachedView::createSourceBuilder),
+            aggregates.stream()
+                .map(aggregate -> aggregate.createSourceBuilder(aggregate.join().key())))
+        .map(SourceBuilder::build)
+        .toList();
   }
 
   @Override
@@ -49,20 +68,83 @@ public record CachedView(
     return "view=" + name;
   }
 
+  @Override
+  public boolean acceptsKey(String primaryKey) {
+    Paging paging = findPaging();
+    if (paging == null) {
+      return key.isCanonical(primaryKey);
+    }
+    int separatorIndex = primaryKey.lastIndexOf(':');
+    return paging.acceptsPart(primaryKey.substring(separatorIndex + 1))
+        && (separatorIndex < 0
+            ? key.names().isEmpty()
+            : key.hasCanonicalParts(primaryKey.substring(0, separatorIndex)));
+  }
+
+  @Override
+  public String describeKeyForm(List<String> partNames) {
+    var parts = new ArrayList<>(partNames);
+    if (findPaging() != null) {
+      parts.add("page");
+    }
+    return Definition.super.describeKeyForm(parts);
+  }
+
   /** In this value, each reference is its key between two NUL bytes, which no text can contain. */
   @Override
   public String createValueExpression(Function<KeyColumns, String> conditionFactory) {
-    return ViewExpression.createValue(this, conditionFactory);
+    return listing == null
+        ? ViewExpression.createValue(this, conditionFactory)
+        : new EntryTable(this, listing).createValue();
+  }
+
+  @Override
+  public KeyLocation locateKeys() {
+    return listing == null
+        ? new KeyLocation(table, key, Filter.createCondition(selection.filters().stream()), "")
+        : new EntryTable(this, listing).locateKeys();
+  }
+
+  @Override
+  public String createDelayExpression() {
+    return listing == null
+        ? Definition.super.createDelayExpression()
+        : "(SELECT fencecache.describe_listing_delay(l) FROM fencecache.listing l WHERE key_prefix = %s)"
+            .formatted(Sql.quoteLiteral(keyPrefix()));
+  }
+
+  /** Returns whether values can hold the keys of other values. */
+  public boolean hasTemplates() {
+    return findPaging() != null || !listAllReferences().isEmpty();
   }
 
   /** Returns the references of the root row and of the embedded rows. */
-  public List<Reference> listAllReferences() {
+  List<Reference> listAllReferences() {
     return streamParts().flatMap(part -> part.references.stream()).toList();
+  }
+
+  @Nullable Paging findPaging() {
+    return listing == null ? null : listing.paging();
+  }
+
+  boolean usesClock() {
+    return selection.filters().stream().anyMatch(Filter::usesClock)
+        || aggregates.stream().anyMatch(Aggregate::usesClock);
   }
 
   /** Returns this view and its embeds. */
   Stream<CachedView> streamParts() {
     return Stream.concat(Stream.of(this), embeds.stream());
+  }
+
+  /** Returns the names of the fields that follow the columns. */
+  List<String> listNestedFieldNames() {
+    return Stream.of(
+            references.stream().map(Reference::name),
+            embeds.stream().map(CachedView::name),
+            aggregates.stream().map(aggregate -> aggregate.join().name()))
+        .flatMap(Function.identity())
+        .toList();
   }
 
   /** Returns a declaration that yields this view while its tables are unchanged. */
@@ -78,28 +160,34 @@ public record CachedView(
                 reference ->
                     new ReferenceOptions(reference.name, reference.viewName, reference.key.names()))
             .toList(),
-        embeds.stream().map(CachedView::toOptions).toList());
+        embeds.stream().map(CachedView::toOptions).toList(),
+        listing == null ? List.of() : listing.joins().stream().map(JoinOptions::of).toList(),
+        aggregates.stream()
+            .map(
+                aggregate ->
+                    new AggregateOptions(
+                        JoinOptions.of(aggregate.join()), aggregate.filters(), aggregate.outputs()))
+            .toList(),
+        findPaging());
   }
 
-  private Source createSource() {
-    var columnNames = new LinkedHashSet<>(key.names());
-    columnNames.addAll(Objects.requireNonNullElse(selection.columnNames(), List.of()));
-    selection.filters().stream().map(Filter::column).forEach(columnNames::add);
-    selection.sortKeys().stream().map(SortKey::column).forEach(columnNames::add);
-    references.forEach(reference -> columnNames.addAll(reference.key.names()));
-    List<Filter> comparisons =
-        selection.filters().stream().filter(filter -> filter.value() != null).toList();
-    return new Source(
-        table,
-        key,
-        List.copyOf(columnNames),
-        selection.columnNames() == null,
-        references.stream().map(Reference::key).toList(),
-        Stream.concat(
-                references.stream().map(Reference::name), embeds.stream().map(CachedView::name))
-            .toList(),
-        comparisons.stream().collect(Collectors.toMap(Filter::column, Filter::listAllowedTypes)),
-        Stream.concat(key.names().stream(), comparisons.stream().map(Filter::column)).toList(),
-        selection.sortKeys().stream().map(SortKey::column).toList());
+  /** Returns the use of {@code table} by a view that is no listing. */
+  SourceBuilder createSourceBuilder() {
+    var source = new SourceBuilder(table, key);
+    key.names().forEach(source::addFixedColumn);
+    if (selection.columnNames() == null) {
+      source.addAllColumns(listNestedFieldNames());
+    } else {
+      selection.columnNames().forEach(source::addColumn);
+    }
+    for (Filter filter : selection.filters()) {
+      source.addFilter(filter.column(), filter);
+      if (filter.fixesColumn() && !filter.values().isEmpty()) {
+        source.addFixedColumn(filter.column());
+      }
+    }
+    selection.sortKeys().forEach(sortKey -> source.addSortColumn(sortKey.column()));
+    references.forEach(reference -> source.addKey(reference.key));
+    return source;
   }
 }

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * How the keys with one prefix map to rows and values. It is stored as JSON, so the names of its
@@ -27,10 +28,11 @@ public sealed interface Definition permits CachedTable, CachedView {
    * @param key the columns that tell to which key a row belongs
    * @param columnNames every column that the definition names
    * @param allColumns whether values also hold all others, including those added later
-   * @param referenceKeys the columns from which each reference takes its key
+   * @param referenceKeys the other columns whose types must be those of keys
    * @param fieldNames the references and embeds that are in one object with the columns
    * @param allowedTypes the types that a column which is no key may have, if they are restricted
-   * @param fixedColumns the columns that are equal and not NULL in all rows of one key
+   * @param fixedColumns the columns that are equal and not NULL in all rows of one key. Without
+   *     any, the table needs no unique index.
    * @param sortColumns the columns that order those rows
    */
   record Source(
@@ -44,6 +46,14 @@ public sealed interface Definition permits CachedTable, CachedView {
       List<String> fixedColumns,
       List<String> sortColumns) {}
 
+  /**
+   * The rows that hold the keys which have a value.
+   *
+   * @param condition the SQL that the row {@code t} counts
+   * @param suffix follows the columns in a key, such as the number of the first page
+   */
+  record KeyLocation(TableName table, KeyColumns columns, String condition, String suffix) {}
+
   static Definition parseJson(String json) {
     try {
       return MAPPER.readValue(json, Definition.class);
@@ -54,7 +64,6 @@ public sealed interface Definition permits CachedTable, CachedView {
 
   String keyPrefix();
 
-  /** Returns the table of which {@link #key} names columns. */
   TableName table();
 
   KeyColumns key();
@@ -63,6 +72,27 @@ public sealed interface Definition permits CachedTable, CachedView {
 
   /** Returns the name for messages, such as {@code view=page}. */
   String describeName();
+
+  /** Returns whether {@code primaryKey}, which follows the prefix, is spelled as a key must be. */
+  default boolean acceptsKey(String primaryKey) {
+    return key().isCanonical(primaryKey);
+  }
+
+  /** Returns the form of a key for messages, given a name for each column of {@link #key}. */
+  default String describeKeyForm(List<String> partNames) {
+    return partNames.stream()
+        .map(name -> "<" + name + ">")
+        .collect(Collectors.joining(":", keyPrefix(), ""));
+  }
+
+  default KeyLocation locateKeys() {
+    return new KeyLocation(table(), key(), "true", "");
+  }
+
+  /** Returns the SQL for the reason why no value can be read at present, or NULL. */
+  default String createDelayExpression() {
+    return "NULL::pg_catalog.text";
+  }
 
   /** Returns the SQL for the {@code bytea} value of {@code w.primary_key}; NULL if it is absent. */
   default String createValueExpression() {

@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Verifies that the installed tables and views can be served. */
 public final class DefinitionCheck {
@@ -38,12 +39,15 @@ public final class DefinitionCheck {
               definitions::add,
               () -> report.errors.add("table=" + name + " is not installed" + ADVICE));
     }
+    var growthCheck = new GrowthCheck(catalog.definitions());
     for (Definition definition : definitions) {
       try {
         verifyDefinition(connection, definition);
         report.confirmations.add(describeDefinition(definition));
         if (definition instanceof CachedView view) {
-          report.warnings.addAll(ViewInspector.listWarnings(connection, view));
+          report.warnings.addAll(ViewIndexes.listWarnings(connection, view));
+          growthCheck.findWarning(view).ifPresent(report.warnings::add);
+          findDelay(connection, view).ifPresent(report.warnings::add);
         }
       } catch (IllegalArgumentException e) {
         report.errors.add(String.valueOf(e.getMessage()));
@@ -71,7 +75,7 @@ public final class DefinitionCheck {
       case CachedTable table ->
           TableInspector.inspectTable(
               connection, TableOptions.of(table.table().toSql()).inheritOptions(table));
-      case CachedView view -> ViewInspector.inspectView(connection, view.toOptions());
+      case CachedView view -> ViewInspector.defineView(connection, view.toOptions());
     };
   }
 
@@ -82,6 +86,7 @@ public final class DefinitionCheck {
       throw new IllegalArgumentException(
           name + " has another key or column order than when it was installed" + ADVICE);
     }
+    ViewIndexes.requireIndexes(connection, List.of(definition));
     Row row =
         Sql.queryRow(
             connection,
@@ -96,12 +101,24 @@ public final class DefinitionCheck {
     }
   }
 
+  /** A listing that no origin has tried to build yet is no problem. */
+  private static Optional<String> findDelay(Connection connection, CachedView view)
+      throws SQLException {
+    return Sql.queryInTransaction(
+            connection,
+            "SELECT fencecache.describe_listing_delay(l) AS delay FROM fencecache.listing l"
+                + " WHERE key_prefix = ? AND problem IS NOT NULL",
+            view.keyPrefix())
+        .stream()
+        .findFirst()
+        .map(row -> view.describeName() + " " + row.getString("delay"));
+  }
+
   private static String describeDefinition(Definition definition) {
-    return "%s is recorded: keys=%s<%s>, %s"
+    return "%s is recorded: keys=%s, %s"
         .formatted(
             definition.describeName(),
-            definition.keyPrefix(),
-            String.join(">:<", definition.key().names()),
+            definition.describeKeyForm(definition.key().names()),
             definition instanceof CachedTable table
                 ? "columns=" + (table.columnNames().isEmpty() ? "all" : table.columnNames())
                 : "tables="

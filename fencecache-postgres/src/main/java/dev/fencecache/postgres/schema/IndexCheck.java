@@ -2,11 +2,12 @@ package dev.fencecache.postgres.schema;
 
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
-import dev.fencecache.postgres.schema.Selection.Filter;
 import dev.fencecache.postgres.schema.Selection.SortKey;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,13 +18,14 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Checks that the rows of one table of a view are found by an index, in every partition. */
+/** Checks that an index finds the rows of a table that have one key, in every partition. */
 final class IndexCheck {
   /** A column is '' if it is an expression, or has a collation that the reads do not use. */
   private static final String INDEX_QUERY =
       """
       SELECT c.oid::regclass::text AS table_name, c.relkind = 'r' AS has_rows,
-             NOT c.relispartition AS is_root, i.indisunique, pg_get_expr(indpred, c.oid) AS predicate,
+             NOT c.relispartition AS is_root, i.indisunique, amname = 'btree' AS is_ordered,
+             pg_get_expr(indpred, c.oid) AS predicate,
              ARRAY(SELECT coalesce(attname::text, '') FROM generate_series(0, indnkeyatts - 1) n
                      LEFT JOIN pg_attribute ON attrelid = c.oid AND attnum = indkey[n]
                                            AND attcollation = indcollation[n] ORDER BY n) AS columns,
@@ -38,11 +40,14 @@ final class IndexCheck {
   /** The bits of {@code indoption} for DESC NULLS FIRST, the reverse of the default order. */
   private static final long DESCENDING = 3;
 
+  record MissingIndex(String reason, String statement) {}
+
   private final Connection connection;
   private final TableInspector table;
-  private final CachedView view;
+  private final List<String> key;
+  private final List<Filter> filters;
 
-  /** The indexes that hold every row of the view, for each table that stores rows. */
+  /** The indexes that hold every row that meets the filters, for each table that stores rows. */
   private final Map<String, List<Row>> indexesByPartition = new LinkedHashMap<>();
 
   private final List<Row> rootIndexes = new ArrayList<>();
@@ -50,13 +55,17 @@ final class IndexCheck {
   /** The columns that are equal in all rows of one key. */
   private final Set<String> fixedColumns;
 
-  IndexCheck(Connection connection, TableInspector table, CachedView view) throws SQLException {
+  private boolean isPartitioned;
+
+  IndexCheck(Connection connection, TableInspector table, List<String> key, List<Filter> filters)
+      throws SQLException {
     this.connection = connection;
     this.table = table;
-    this.view = view;
-    fixedColumns = new HashSet<>(view.key().names());
-    view.selection().filters().forEach(filter -> fixedColumns.add(filter.column()));
-    String name = view.table().toSql();
+    this.key = key;
+    this.filters = filters;
+    fixedColumns = new HashSet<>(key);
+    streamEqualities().forEach(filter -> fixedColumns.add(filter.column()));
+    String name = table.getTable().toSql();
     for (Row row : Sql.queryInTransaction(connection, INDEX_QUERY, name, name)) {
       List<Row> usable =
           !row.isNull("indisunique") && holdsEveryRow(row) ? List.of(row) : List.of();
@@ -66,37 +75,65 @@ final class IndexCheck {
             .addAll(usable);
       }
       if (row.isTrue("is_root")) {
+        isPartitioned = !row.isTrue("has_rows");
         rootIndexes.addAll(usable);
       }
     }
   }
 
-  /** Throws {@link IllegalArgumentException} with the statement that creates a missing index. */
-  void requireIndexes() {
-    List<String> key = view.key().names();
-    if (!view.list() && rootIndexes.stream().noneMatch(this::makesKeyUnique)) {
-      throw table.createError(
-          "has no unique index on key=%s; set \"list\": true, or run CREATE UNIQUE INDEX ON %s (%s)"
-              .formatted(key, view.table().toSql(), Sql.joinIdentifiers("", key)));
-    }
-    Optional<String> partition =
-        findPartitionWithout(index -> makesKeyUnique(index) || findsKey(index));
-    if (partition.isPresent()) {
-      throw new IllegalArgumentException(
-          "table=%s has no index that starts with columns=%s, so each read would scan it; run %s"
-              .formatted(partition.get(), key, createIndexStatement()));
-    }
-  }
-
-  Optional<String> findSortWarning() {
-    if (view.selection().limit() == null) {
+  Optional<MissingIndex> findUniqueIndex() {
+    if (rootIndexes.stream().anyMatch(this::makesKeyUnique)) {
       return Optional.empty();
     }
-    return findPartitionWithout(index -> makesKeyUnique(index) || sortsRows(index))
+    return Optional.of(
+        new MissingIndex(
+            "table=%s has no unique index on key=%s, which a view without \"list\": true needs"
+                .formatted(table.getTable(), key),
+            createIndexStatement("UNIQUE INDEX", List.of())));
+  }
+
+  /** The suggested index also has the rows in the order of {@code sortKeys}. */
+  Optional<MissingIndex> findLookupIndex(List<SortKey> sortKeys) {
+    return findPartitionWithout(index -> makesKeyUnique(index) || findsKey(index))
+        .map(name -> createLookupIndex(name, sortKeys));
+  }
+
+  /** Requires an index that has all keys in order. */
+  Optional<MissingIndex> findScanIndex() {
+    return findPartitionWithout(
+            index ->
+                index.isTrue("is_ordered")
+                    && Collections.indexOfSubList(index.getStrings("columns"), key) == 0)
+        .map(name -> createLookupIndex(name, List.of()));
+  }
+
+  Optional<MissingIndex> findSortIndex(List<SortKey> sortKeys) {
+    return findPartitionWithout(index -> makesKeyUnique(index) || sortsRows(index, sortKeys))
         .map(
             name ->
-                "no index of table=%s has the rows in order, so each read sorts all rows of its key; if they are many, run %s"
-                    .formatted(name, createIndexStatement()));
+                new MissingIndex(
+                    "no index of table=%s has the rows in order, so each read sorts all rows of its key"
+                        .formatted(name),
+                    createIndexStatement("INDEX", sortKeys)));
+  }
+
+  /** Returns the key's columns in the order of an index that starts with all of them, if any. */
+  List<String> orderKeyByIndex() {
+    return rootIndexes.stream()
+        .filter(this::findsKey)
+        .map(index -> listFixedPrefix(index).stream().distinct().toList())
+        .min(Comparator.comparing(List::toString))
+        .orElse(key);
+  }
+
+  private MissingIndex createLookupIndex(String partitionName, List<SortKey> sortKeys) {
+    return new MissingIndex(
+        "table=%s has no index that starts with columns=%s".formatted(partitionName, key),
+        createIndexStatement("INDEX", sortKeys));
+  }
+
+  private Stream<Filter> streamEqualities() {
+    return filters.stream().filter(Filter::fixesColumn);
   }
 
   private Optional<String> findPartitionWithout(Predicate<Row> condition) {
@@ -111,25 +148,24 @@ final class IndexCheck {
     List<String> columns = index.getStrings("columns");
     return index.isTrue("indisunique")
         && fixedColumns.containsAll(columns)
-        && view.selection().filters().stream()
-            .noneMatch(filter -> filter.value() == null && columns.contains(filter.column()));
+        && streamEqualities()
+            .noneMatch(filter -> filter.values().isEmpty() && columns.contains(filter.column()));
   }
 
   private boolean findsKey(Row index) {
-    return listFixedPrefix(index).containsAll(view.key().names());
+    return listFixedPrefix(index).containsAll(key);
   }
 
   /** The first sort key suffices: PostgreSQL then sorts only the rows that tie in it. */
-  private boolean sortsRows(Row index) {
+  private boolean sortsRows(Row index, List<SortKey> sortKeys) {
     Optional<SortKey> first =
-        view.selection().sortKeys().stream()
-            .filter(sortKey -> !fixedColumns.contains(sortKey.column()))
-            .findFirst();
+        sortKeys.stream().filter(sortKey -> !fixedColumns.contains(sortKey.column())).findFirst();
     int next = listFixedPrefix(index).size();
     return findsKey(index)
         && (first.isEmpty()
             || (index.getStrings("columns").indexOf(first.get().column()) == next
-                && index.getLongs("options")[next] % DESCENDING == 0));
+                && (index.getLongs("options")[next] % DESCENDING != 0)
+                    == first.get().reversesNulls()));
   }
 
   private List<String> listFixedPrefix(Row index) {
@@ -145,15 +181,13 @@ final class IndexCheck {
     if (predicate == null) {
       return true;
     }
-    for (String column : view.key().names()) {
+    for (String column : key) {
       for (String spelling : List.of(column, Sql.quoteIdentifier(column))) {
         predicate = predicate.replace("(" + spelling + " IS NOT NULL)", "(true)");
       }
     }
     String constants =
-        view.selection().filters().stream()
-            .map(this::createConstant)
-            .collect(Collectors.joining(", "));
+        streamEqualities().map(this::createConstant).collect(Collectors.joining(", "));
     // A plain statement, because the predicate can hold the operator "?".
     try (var statement = connection.createStatement();
         var result =
@@ -171,15 +205,20 @@ final class IndexCheck {
   private String createConstant(Filter filter) {
     return "%s::%s AS %s"
         .formatted(
-            Sql.quoteLiteral(filter.value()),
+            Sql.quoteLiteral(filter.values().isEmpty() ? null : filter.values().getFirst()),
             table.getColumn(filter.column()).getString("base_type"),
             Sql.quoteIdentifier(filter.column()));
   }
 
-  private String createIndexStatement() {
-    return Stream.concat(
-            view.key().names().stream().map(Sql::quoteIdentifier),
-            view.selection().sortKeys().stream().map(SortKey::toSql))
-        .collect(Collectors.joining(", ", "CREATE INDEX ON " + view.table().toSql() + " (", ")"));
+  /** PostgreSQL cannot create the index of a partitioned table concurrently. */
+  private String createIndexStatement(String indexKind, List<SortKey> sortKeys) {
+    return "CREATE %s%s ON %s (%s)"
+        .formatted(
+            indexKind,
+            isPartitioned ? "" : " CONCURRENTLY",
+            table.getTable().toSql(),
+            Stream.concat(
+                    key.stream().map(Sql::quoteIdentifier), sortKeys.stream().map(SortKey::toSql))
+                .collect(Collectors.joining(", ")));
   }
 }

@@ -35,6 +35,7 @@ public final class Installer {
 
   private final Connection connection;
   private final List<String> allowedPublications;
+  private final List<String> warnings = new ArrayList<>();
 
   public Installer(Connection connection) {
     this(connection, List.of());
@@ -74,7 +75,20 @@ public final class Installer {
       definitions.forEach(other -> checkKeyPrefix(definition, other));
       definitions.add(definition);
     }
-    return planScript(catalog, definitions, requested);
+    String script = planScript(catalog, definitions, requested);
+    var growthCheck = new GrowthCheck(definitions);
+    for (Definition definition : requested) {
+      if (definition instanceof CachedView view) {
+        warnings.addAll(ViewIndexes.listWarnings(connection, view));
+        growthCheck.findWarning(view).ifPresent(warnings::add);
+      }
+    }
+    return script;
+  }
+
+  /** Returns the advice on the views of the installations that were planned. */
+  public List<String> getWarnings() {
+    return List.copyOf(warnings);
   }
 
   public String planUninstall(List<String> tableNames) throws SQLException {
@@ -156,13 +170,14 @@ public final class Installer {
       requested.add(TableInspector.inspectTable(connection, options));
     }
     for (ViewOptions view : views) {
-      requested.add(ViewInspector.inspectView(connection, view));
+      requested.add(ViewInspector.defineView(connection, view));
     }
     if (requested.isEmpty()) {
       for (Definition installed : catalog.getUserDefinitions()) {
         requested.add(DefinitionCheck.inspectAgain(connection, installed));
       }
     }
+    ViewIndexes.requireIndexes(connection, requested);
     return requested;
   }
 

@@ -19,9 +19,15 @@ import org.jspecify.annotations.Nullable;
 public record KeyColumns(List<String> names, List<KeyType> types) {
   /** Returns whether {@code text} is the one spelling of some values of the columns. */
   boolean isCanonical(String text) {
-    if (types.size() == 1) {
-      return types.getFirst().isCanonical(text);
-    }
+    return switch (types.size()) {
+      case 0 -> text.isEmpty();
+      case 1 -> types.getFirst().isCanonical(text);
+      default -> hasCanonicalParts(text);
+    };
+  }
+
+  /** Like {@link #isCanonical}, for a text in which even a single part is encoded. */
+  boolean hasCanonicalParts(String text) {
     String[] parts = text.split(":", -1);
     return parts.length == types.size()
         && IntStream.range(0, parts.length)
@@ -40,14 +46,25 @@ public record KeyColumns(List<String> names, List<KeyType> types) {
 
   /** Returns the SQL for the key of a row in which {@link #createNotNullTest} holds. */
   String createKeyExpression(String prefix, String qualifier) {
-    return "pg_catalog.concat(%s, %s)"
-        .formatted(
-            quoteLiteral(prefix), joinParts(", ':', ", index -> encodePart(qualifier, index)));
+    String parts =
+        switch (types.size()) {
+          case 0 -> "''";
+          case 1 -> formatPart(qualifier, 0);
+          default -> createEncodedParts(qualifier);
+        };
+    return "pg_catalog.concat(%s, %s)".formatted(quoteLiteral(prefix), parts);
+  }
+
+  /** Returns the arguments of {@code concat} for the text that {@link #hasCanonicalParts}. */
+  String createEncodedParts(String qualifier) {
+    return joinParts(", ':', ", index -> encodePart(qualifier, index));
   }
 
   String createNotNullTest(String qualifier) {
-    return joinParts(
-        " AND ", index -> qualifier + quoteIdentifier(names.get(index)) + " IS NOT NULL");
+    return names.isEmpty()
+        ? "true"
+        : joinParts(
+            " AND ", index -> qualifier + quoteIdentifier(names.get(index)) + " IS NOT NULL");
   }
 
   /**
@@ -60,12 +77,18 @@ public record KeyColumns(List<String> names, List<KeyType> types) {
 
   /** Returns the SQL condition that the row {@code t} has the key {@code w.primary_key}. */
   public String createCondition() {
-    return createCondition(this::decodePart);
+    return createComparison("=");
+  }
+
+  /** Like {@link #createCondition()}, with another SQL {@code operator}. */
+  String createComparison(String operator) {
+    return createComparison(operator, this::decodePart);
   }
 
   /** Returns the SQL condition that the row {@code t} has the canonical {@code primaryKey}. */
   public String createConstantCondition(@Nullable String primaryKey) {
-    return createCondition(
+    return createComparison(
+        "=",
         index ->
             quoteLiteral(
                 primaryKey == null || types.size() == 1
@@ -73,10 +96,11 @@ public record KeyColumns(List<String> names, List<KeyType> types) {
                     : decodeText(primaryKey.split(":", -1)[index])));
   }
 
-  private String createCondition(IntFunction<String> partFormatter) {
-    return "(%s) = (%s)"
+  private String createComparison(String operator, IntFunction<String> partFormatter) {
+    return "(%s) %s (%s)"
         .formatted(
             Sql.joinIdentifiers("t.", names),
+            operator,
             joinParts(
                 ", ", index -> partFormatter.apply(index) + "::" + types.get(index).getSqlName()));
   }
@@ -85,10 +109,14 @@ public record KeyColumns(List<String> names, List<KeyType> types) {
     return part.replace("%3A", ":").replace("%25", "%");
   }
 
+  private String formatPart(String qualifier, int index) {
+    return types.get(index).createTextExpression(qualifier + quoteIdentifier(names.get(index)));
+  }
+
   private String encodePart(String qualifier, int index) {
     KeyType type = types.get(index);
-    String text = type.createTextExpression(qualifier + quoteIdentifier(names.get(index)));
-    return types.size() > 1 && (type == KeyType.TEXT || type == KeyType.TIMESTAMPTZ)
+    String text = formatPart(qualifier, index);
+    return type == KeyType.TEXT || type == KeyType.TIMESTAMPTZ
         ? "pg_catalog.replace(pg_catalog.replace(pg_catalog.concat("
             + text
             + ") COLLATE pg_catalog.\"C\", '%', '%25'), ':', '%3A')"

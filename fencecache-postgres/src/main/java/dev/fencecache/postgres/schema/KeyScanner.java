@@ -24,6 +24,7 @@ public final class KeyScanner {
 
   private final Connection connection;
   private final Definition definition;
+  private final Definition.KeyLocation location;
 
   /** The text of each column of the last key; empty before the first page. */
   private List<String> cursor = List.of();
@@ -33,6 +34,7 @@ public final class KeyScanner {
   private KeyScanner(Connection connection, Definition definition) {
     this.connection = connection;
     this.definition = definition;
+    location = definition.locateKeys();
   }
 
   /**
@@ -83,7 +85,7 @@ public final class KeyScanner {
 
   /** Returns the next keys, without those that no client can name. */
   public List<String> fetchNextPage() throws SQLException {
-    KeyColumns key = definition.key();
+    KeyColumns key = location.columns();
     String columns = Sql.joinIdentifiers("t.", key.names());
     String parameters =
         key.types().stream()
@@ -106,21 +108,20 @@ public final class KeyScanner {
     }
     return rows.stream()
         .map(row -> row.getString("key"))
-        .filter(key::isCanonical)
+        .map(text -> text + location.suffix())
+        .filter(definition::acceptsKey)
         .map(definition.keyPrefix()::concat)
         .filter(text -> text.getBytes(UTF_8).length <= Limits.MAX_KEY_BYTES)
         .toList();
   }
 
   private String createKeyQuery() {
-    List<Selection.Filter> filters =
-        definition instanceof CachedView view ? view.selection().filters() : List.of();
-    return "SELECT DISTINCT %s FROM %s t WHERE %s%s"
+    return "SELECT DISTINCT %s FROM %s t WHERE %s AND %s"
         .formatted(
-            Sql.joinIdentifiers("t.", definition.key().names()),
-            definition.table().toSql(),
-            definition.key().createNotNullTest("t."),
-            filters.stream().map(filter -> " AND " + filter.toSql()).collect(Collectors.joining()));
+            Sql.joinIdentifiers("t.", location.columns().names()),
+            location.table().toSql(),
+            location.columns().createNotNullTest("t."),
+            location.condition());
   }
 
   private static int computeReferenceDepth(TableCatalog catalog, Definition definition) {

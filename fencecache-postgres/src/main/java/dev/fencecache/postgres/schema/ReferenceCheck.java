@@ -49,6 +49,10 @@ final class ReferenceCheck {
       throw new IllegalArgumentException(
           "%s needs view=%s, but the views would be %s"
               .formatted(subject, reference.viewName(), viewsByName.keySet()));
+    } else if (target.findPaging() != null) {
+      throw new IllegalArgumentException(
+          "%s needs a view without pages, but %s has \"page_size\""
+              .formatted(subject, target.describeName()));
     } else if (!target.key().types().equals(reference.key().types())) {
       throw new IllegalArgumentException(
           "%s has on=%s of the form %s, but the key %s of %s has the form %s"

@@ -24,7 +24,8 @@ final class SchemaFiles {
               "format-5.sql",
               "format-5-commits.sql",
               "format-5-failover.sql",
-              "format-5-catalog.sql"));
+              "format-5-catalog.sql",
+              "format-5-listings.sql"));
 
   /** The functions of the current format. An upgrade drops all older ones. */
   private static final List<String> FUNCTION_FILES =
@@ -43,6 +44,7 @@ final class SchemaFiles {
           "commit.sql",
           "cleanup.sql",
           "guard.sql",
+          "listing.sql",
           "install.sql");
 
   /** The functions that only older formats have. */
@@ -98,7 +100,8 @@ final class SchemaFiles {
             .flatMap(fileName -> CREATE_STATEMENT.matcher(readResource(fileName)).results())
             .map(match -> match.group(1));
     return Stream.concat(names, FORMER_FUNCTIONS.stream())
-        .collect(Collectors.joining("|", "^fencecache[.](record_[0-9a-f]{32}|", ")([(]|$)"));
+        .collect(
+            Collectors.joining("|", "^fencecache[.]((record|listing)_[0-9a-f]{32}|", ")([(]|$)"));
   }
 
   private static String readResource(String fileName) {

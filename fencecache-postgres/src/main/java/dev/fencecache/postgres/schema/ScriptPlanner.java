@@ -158,9 +158,13 @@ final class ScriptPlanner {
     List<Definition> removed =
         replaced.stream().filter(definition -> !prefixes.contains(definition.keyPrefix())).toList();
     var parts = new ArrayList<String>();
-    if (!stored.isEmpty() || !removed.isEmpty()) {
+    if (!stored.isEmpty() || !removed.isEmpty() || isSchemaAltered) {
       removed.forEach(definition -> parts.add(Scripts.deleteVersions(definition)));
+      List<Definition> dropped = isSchemaAltered ? catalog.definitions() : replaced;
+      parts.add(ListingScripts.dropEntries(dropped));
       parts.add("SELECT fencecache.lock_log();\n");
+      parts.add(ListingScripts.removeListings(dropped));
+      parts.add(ListingScripts.createListings(isSchemaAltered ? definitions : stored));
       removed.forEach(definition -> parts.add(Scripts.callWithPrefix("remove_prefix", definition)));
       stored.forEach(definition -> parts.add(Scripts.storeDefinition(definition)));
       // The id is a hash, so that a printed script also runs on another database in the same state.

@@ -139,7 +139,8 @@ final class Scripts {
   /** Stores a new or changed definition, with a fingerprint that invalidates its keys. */
   static String storeDefinition(Definition definition) {
     String prefix = quoteLiteral(definition.keyPrefix());
-    KeyColumns key = definition.key();
+    Definition.KeyLocation location = definition.locateKeys();
+    KeyColumns key = location.columns();
     String tableOptions =
         definition instanceof CachedTable table && !table.columnNames().isEmpty()
             ? quoteArray(table.columnNames()) + ", " + quoteLiteral(table.valueColumn())
@@ -161,7 +162,7 @@ final class Scripts {
       """
                 .formatted(
                     prefix,
-                    quoteTable(definition.table()),
+                    quoteTable(location.table()),
                     quoteKeys(List.of(key)),
                     tableOptions,
                     quoteLiteral(key.createValueList()),
@@ -173,7 +174,7 @@ final class Scripts {
       script.append(
           """
           INSERT INTO fencecache.source_table VALUES (%s, %s, %s, '%s', %s, %s, %s, DEFAULT,
-            %s::text[], %s, %s, %s::name[], %s,
+            %s::text[], %s, %s::name[], %s::name[], %s,
             EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass(%s) AND indisprimary));
           """
               .formatted(
@@ -234,7 +235,7 @@ final class Scripts {
             keys.stream().flatMap(key -> key.types().stream()).map(KeyType::getSqlName).toList());
   }
 
-  private static String quoteBody(String body) {
+  static String quoteBody(String body) {
     String delimiter = "$$";
     for (int index = 0; body.contains(delimiter); index++) {
       delimiter = "$body" + index + "$";

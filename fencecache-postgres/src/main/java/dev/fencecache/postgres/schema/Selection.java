@@ -1,57 +1,68 @@
 package dev.fencecache.postgres.schema;
 
 import dev.fencecache.postgres.jdbc.Sql;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The columns and rows that a view takes from one table.
+ * The columns and rows that a view takes from its tables.
  *
- * @param columnNames null for every column
+ * @param columnNames null for every column of the view's own table
+ * @param fieldNames parallel to {@code columnNames}; null if they are the same
  */
 public record Selection(
     @Nullable List<String> columnNames,
+    @Nullable List<String> fieldNames,
     List<Filter> filters,
     List<SortKey> sortKeys,
     @Nullable Integer limit) {
 
-  /** Requires a column to equal the constant with the text {@code value}, or else to be NULL. */
-  public record Filter(String column, @Nullable String value) {
-    String toSql() {
-      return Sql.quoteIdentifier(column)
-          + (value == null ? " IS NULL" : " = " + Sql.quoteLiteral(value));
+  /**
+   * One column of an {@code ORDER BY}.
+   *
+   * @param reversesNulls whether NULL sorts as the lowest value, and not as the highest
+   */
+  public record SortKey(String column, boolean descending, boolean reversesNulls) {
+    SortKey(String column, boolean descending) {
+      this(column, descending, false);
     }
 
-    /** Returns the types in which {@code value} always means the same, unlike a date's "today". */
-    List<String> listAllowedTypes() {
-      var types =
-          new ArrayList<>(
-              List.of(
-                  "boolean",
-                  "smallint",
-                  "integer",
-                  "bigint",
-                  "numeric",
-                  "text",
-                  "character varying",
-                  "bpchar",
-                  "uuid",
-                  "anyenum"));
-      if (value != null && KeyType.DATE.isCanonical(value)) {
-        types.add("date");
-      }
-      if (value != null && KeyType.TIMESTAMPTZ.isCanonical(value)) {
-        types.add("timestamp with time zone");
-      }
-      return types;
+    String toSql() {
+      return Sql.quoteIdentifier(column) + formatDirection();
+    }
+
+    String formatDirection() {
+      String nulls = descending ? " NULLS LAST" : " NULLS FIRST";
+      return (descending ? " DESC" : "") + (reversesNulls ? nulls : "");
     }
   }
 
-  /** One column of an {@code ORDER BY}. */
-  public record SortKey(String column, boolean descending) {
-    String toSql() {
-      return Sql.quoteIdentifier(column) + (descending ? " DESC" : "");
+  /** Returns null for every column of the view's own table. */
+  @Nullable List<String> findFieldNames() {
+    return fieldNames == null ? columnNames : fieldNames;
+  }
+
+  Selection withSortKeys(List<SortKey> newSortKeys) {
+    return new Selection(columnNames, fieldNames, filters, newSortKeys, limit);
+  }
+
+  /** Returns the SQL that selects the fields from the row {@code t}, or else {@code allColumns}. */
+  String createSelectList(String allColumns) {
+    List<String> columns = columnNames;
+    if (columns == null) {
+      return allColumns;
     }
+    List<String> fields = Objects.requireNonNullElse(fieldNames, columns);
+    return IntStream.range(0, columns.size())
+        .mapToObj(
+            index ->
+                "t.%s AS %s"
+                    .formatted(
+                        Sql.quoteIdentifier(columns.get(index)),
+                        Sql.quoteIdentifier(fields.get(index))))
+        .collect(Collectors.joining(", "));
   }
 }

@@ -127,7 +127,7 @@ public record TableCatalog(
       return null;
     }
     String primaryKey = text.substring(definition.keyPrefix().length());
-    return definition.key().isCanonical(primaryKey) ? primaryKey : null;
+    return definition.acceptsKey(primaryKey) ? primaryKey : null;
   }
 
   /** Returns the row that a write to {@code key} changes, or null if the key cannot be written. */
@@ -146,7 +146,10 @@ public record TableCatalog(
     }
     List<String> forms =
         getUserDefinitions().stream()
-            .map(definition -> definition.keyPrefix() + definition.key().describeForm())
+            .map(
+                definition ->
+                    definition.describeKeyForm(
+                        definition.key().types().stream().map(KeyType::getSqlName).toList()))
             .toList();
     return "a key has none of the installed forms %s; \"fencecache postgres install\" adds a table or view"
         .formatted(forms);

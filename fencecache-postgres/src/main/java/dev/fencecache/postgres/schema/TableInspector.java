@@ -47,6 +47,7 @@ final class TableInspector {
       SELECT a.attname, format_type(a.atttypid, NULL) AS type, a.attnotnull,
              format_type(base.oid, -1) AS base_type, base.typtype = 'e' AS is_enum,
              a.attgenerated = 'v' AS is_virtual, NOT l.collisdeterministic AS is_nondeterministic,
+             l.oid::regcollation::text AS collation,
              array_position(k.conkey, a.attnum) AS key_position, k.condeferrable
         FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
         JOIN pg_type base ON base.oid = coalesce(nullif(t.typbasetype, 0), t.oid)

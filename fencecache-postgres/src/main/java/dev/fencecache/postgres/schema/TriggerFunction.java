@@ -7,6 +7,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Generates the body of the function that records one table's writes, for every definition that
@@ -51,23 +53,40 @@ final class TriggerFunction {
               createLengthTest("keys[2]"),
               INSERT_WRITE.formatted("keys[2]", false));
 
-  private record Use(Definition definition, Source source) {}
+  private static final String RECORD_LISTING_CHANGE =
+      """
+        IF keys[%1$s] IS NOT NULL THEN
+          INSERT INTO fencecache.listing_change VALUES (pg_catalog.pg_current_xact_id(), %2$s, %3$s, keys[%1$s]);
+        END IF;
+      """;
+
+  private record Use(Definition definition, Source source, int sourceIndex) {
+    boolean isListing() {
+      return definition instanceof CachedView view && view.listing() != null;
+    }
+  }
 
   private final TableName table;
 
-  /** A cached table, if there is one, precedes the views. */
+  /** A cached table, if there is one, precedes the views, and those precede the listings. */
   private final List<Use> uses;
 
   TriggerFunction(TableName table, Collection<Definition> definitions) {
     this.table = table;
     uses =
         definitions.stream()
-            .sorted(Comparator.comparing(definition -> definition instanceof CachedView))
-            .flatMap(
-                definition ->
-                    definition.listSources().stream().map(source -> new Use(definition, source)))
+            .flatMap(TriggerFunction::streamUses)
             .filter(use -> use.source.table().equals(table))
+            .sorted(
+                Comparator.<Use, Boolean>comparing(use -> use.definition instanceof CachedView)
+                    .thenComparing(Use::isListing))
             .toList();
+  }
+
+  private static Stream<Use> streamUses(Definition definition) {
+    List<Source> sources = definition.listSources();
+    return IntStream.range(0, sources.size())
+        .mapToObj(index -> new Use(definition, sources.get(index), index));
   }
 
   boolean isNeeded() {
@@ -134,7 +153,7 @@ final class TriggerFunction {
                 .collect(Collectors.joining(",\n      ")),
             Scripts.quoteArray(uses.stream().map(TriggerFunction::createKeyQuery).toList()),
             hasTable ? RECORD_ROW : createMarkerStatement(),
-            hasView ? createViewLoop(hasTable ? "keys[3:]" : "keys") : "",
+            createViewStatements(hasTable ? 1 : 0),
             MAX_TRANSACTION_WRITE_COUNT,
             Sql.quoteLiteral(table.toSql()),
             matchedId,
@@ -207,6 +226,23 @@ final class TriggerFunction {
         .formatted(AffectedViews.formatMarker(table));
   }
 
+  /** Records the two keys of each use from {@code firstIndex}. */
+  private String createViewStatements(int firstIndex) {
+    int listingIndex = (int) uses.stream().filter(use -> !use.isListing()).count();
+    var statements = new StringBuilder();
+    if (listingIndex > firstIndex) {
+      statements.append(
+          createViewLoop("keys[%s:%s]".formatted(2 * firstIndex + 1, 2 * listingIndex)));
+    }
+    for (int keyIndex = 2 * listingIndex; keyIndex < 2 * uses.size(); keyIndex++) {
+      Use use = uses.get(keyIndex / 2);
+      statements.append(
+          RECORD_LISTING_CHANGE.formatted(
+              keyIndex + 1, use.sourceIndex, Sql.quoteLiteral(use.definition.keyPrefix())));
+    }
+    return statements.toString();
+  }
+
   private static String createViewLoop(String keys) {
     return """
         FOREACH written_key IN ARRAY %s LOOP
@@ -244,7 +280,7 @@ final class TriggerFunction {
     } else {
       changeTest = "true";
     }
-    if (use.definition instanceof CachedView) {
+    if (use.definition instanceof CachedView && !use.isListing()) {
       changeTest = "(%s OR %s)".formatted(changeTest, createRedundantCommitTest(oldRow, newRow));
     }
     return changeTest;
@@ -265,7 +301,7 @@ final class TriggerFunction {
         .formatted(
             key.createNotNullTest(row + "."),
             condition,
-            key.createKeyExpression(use.definition.keyPrefix(), row + "."));
+            key.createKeyExpression(use.isListing() ? "" : use.definition.keyPrefix(), row + "."));
   }
 
   /** Compares bytes: {@code json} has no equality, and 1.0 equals 1.00 but prints differently. */

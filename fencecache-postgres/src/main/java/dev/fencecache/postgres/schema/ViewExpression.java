@@ -11,49 +11,72 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
-/** Generates the SQL expression that reads a view's value. */
+/** Generates the SQL expression that computes a view's value from its tables. */
 final class ViewExpression {
   /** A list of more rows exceeds the size limit of a value, so the rest need not be read. */
-  private static final int MAX_ROW_COUNT = Limits.MAX_VALUE_BYTES / "{},".length() + 1;
+  static final int MAX_ROW_COUNT = Limits.MAX_VALUE_BYTES / "{},".length() + 1;
 
   private ViewExpression() {}
 
   static String createValue(CachedView view, Function<KeyColumns, String> conditionFactory) {
     Selection selection = view.selection();
-    List<String> columnNames = selection.columnNames();
-    var query =
-        new StringBuilder(
-            "(SELECT %s FROM %s t, LATERAL (SELECT %s) r WHERE %s"
-                .formatted(
-                    createObject(view, conditionFactory),
-                    view.table().toSql(),
-                    columnNames == null ? "t.*" : Sql.joinIdentifiers("t.", columnNames),
-                    conditionFactory.apply(view.key())));
-    selection.filters().forEach(filter -> query.append(" AND t.").append(filter.toSql()));
+    IntFunction<String> aggregateFactory =
+        index -> {
+          Aggregate aggregate = view.aggregates().get(index);
+          return "(SELECT row_to_json(a.*) FROM (%s) a)"
+              .formatted(aggregate.createQuery(conditionFactory.apply(aggregate.join().key())));
+        };
+    String query =
+        "SELECT %s FROM %s t, LATERAL (SELECT %s) r WHERE %s AND %s"
+            .formatted(
+                createObject(view, conditionFactory, aggregateFactory),
+                view.table().toSql(),
+                selection.createSelectList("t.*"),
+                conditionFactory.apply(view.key()),
+                Filter.createCondition(selection.filters().stream()));
     if (!selection.sortKeys().isEmpty()) {
-      query.append(
+      query +=
           selection.sortKeys().stream()
               .map(sortKey -> "t." + sortKey.toSql())
-              .collect(Collectors.joining(", ", " ORDER BY ", "")));
+              .collect(Collectors.joining(", ", " ORDER BY ", ""));
     }
-    if (!view.list()) {
-      return query + " LIMIT 1)";
-    }
-    return "(SELECT '[' || coalesce(string_agg(element, ','), '') || ']' FROM %s LIMIT %s) e (element))"
-        .formatted(query, Objects.requireNonNullElse(selection.limit(), MAX_ROW_COUNT));
+    return view.list()
+        ? createArray(
+            query + " LIMIT " + Objects.requireNonNullElse(selection.limit(), MAX_ROW_COUNT))
+        : "(" + query + " LIMIT 1)";
   }
 
-  /** Returns the JSON object of the row {@code t}, whose selected columns are {@code r}. */
-  private static String createObject(
-      CachedView view, Function<KeyColumns, String> conditionFactory) {
+  /** Returns the JSON array of the rows of {@code elementQuery}. */
+  static String createArray(String elementQuery) {
+    return "(SELECT '[' || coalesce(string_agg(element, ','), '') || ']' FROM (%s) e (element))"
+        .formatted(elementQuery);
+  }
+
+  /**
+   * Returns the JSON object of the row {@code t}, whose selected columns are {@code r}.
+   *
+   * @param conditionFactory selects the rows of an embed
+   * @param aggregateFactory returns the {@code json} of the aggregate with an index
+   */
+  static String createObject(
+      CachedView view,
+      Function<KeyColumns, String> conditionFactory,
+      IntFunction<String> aggregateFactory) {
     var fields = new ArrayList<String>();
     view.references()
         .forEach(reference -> fields.add(createField(reference.name(), createKey(reference))));
     view.embeds()
         .forEach(
             embed -> fields.add(createField(embed.name(), createValue(embed, conditionFactory))));
+    for (int index = 0; index < view.aggregates().size(); index++) {
+      fields.add(
+          createField(
+              view.aggregates().get(index).join().name(),
+              "convert_to(" + aggregateFactory.apply(index) + "::text, 'UTF8')"));
+    }
     if (fields.isEmpty()) {
       return "convert_to(row_to_json(r.*)::text, 'UTF8')";
     }
@@ -64,16 +87,21 @@ final class ViewExpression {
     return start + " || " + String.join(" || ',' || ", fields) + " || '}'";
   }
 
+  /** Returns the placeholder for the value of the key in the SQL expression {@code key}. */
+  static String createReference(String key) {
+    return "%2$s || convert_to(%1$s, 'UTF8') || %2$s".formatted(key, quoteBytes("\0"));
+  }
+
   private static String createField(String name, String value) {
     return quoteBytes(new TextNode(name) + ":") + " || " + value;
   }
 
   private static String createKey(Reference reference) {
-    return "CASE WHEN %s THEN %3$s || convert_to(%2$s, 'UTF8') || %3$s ELSE 'null' END"
+    String prefix = CachedView.toKeyPrefix(reference.viewName());
+    return "CASE WHEN %s THEN %s ELSE 'null' END"
         .formatted(
             reference.key().createNotNullTest("t."),
-            reference.key().createKeyExpression(CachedView.toKeyPrefix(reference.viewName()), "t."),
-            quoteBytes("\0"));
+            createReference(reference.key().createKeyExpression(prefix, "t.")));
   }
 
   private static String quoteBytes(String text) {

@@ -8,16 +8,22 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import dev.fencecache.postgres.schema.Selection.Filter;
+import dev.fencecache.postgres.schema.Filter.Operator;
 import dev.fencecache.postgres.schema.Selection.SortKey;
+import dev.fencecache.postgres.schema.ViewOptions.AggregateOptions;
+import dev.fencecache.postgres.schema.ViewOptions.JoinOptions;
 import dev.fencecache.postgres.schema.ViewOptions.ReferenceOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +44,12 @@ public final class ViewFile {
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
   private static final Pattern VIEW_NAME = Pattern.compile("[\\p{L}\\p{N}_./-]{1,128}");
-  private static final Pattern SORT_KEY = Pattern.compile("(?is)(.+?)(?:\\s+(?:asc|(desc)))?");
+  private static final Pattern SORT_KEY =
+      Pattern.compile("(?is)(.+?)(?:\\s+(?:asc|(desc)))?(?:\\s+nulls\\s+(first|last))?");
+  private static final int DEFAULT_MAX_PAGE_COUNT = 20;
+
+  /** A round compares this many items of each changed list at most. */
+  private static final int MAX_PAGED_ITEM_COUNT = 10_000;
 
   private ViewFile() {}
 
@@ -77,22 +88,33 @@ public final class ViewFile {
 
   private static ViewOptions parseView(Field view) {
     view.checkNames(
-        "table", "key", "columns", "embed", "reference", "list", "where", "order_by", "limit");
+        "table",
+        "key",
+        "columns",
+        "embed",
+        "reference",
+        "join",
+        "aggregate",
+        "list",
+        "where",
+        "order_by",
+        "limit",
+        "page_size",
+        "max_pages");
     if (!VIEW_NAME.matcher(view.name).matches()) {
       throw view.createError("named with 1 to 128 letters, digits and characters of \"_./-\"");
     }
-    Field list = view.getField("list");
-    if (list.isPresent() && !list.value.isBoolean()) {
-      throw list.createError("true or false");
-    }
-    for (Field option : List.of(view.getField("order_by"), view.getField("limit"))) {
-      if (option.isPresent() && !list.value.booleanValue()) {
-        throw option.createError("used with \"list\": true");
+    boolean isList = view.getField("list").toBoolean();
+    for (String name : List.of("order_by", "limit", "page_size")) {
+      if (view.getField(name).isPresent() && !isList) {
+        throw view.getField(name).createError("used with \"list\": true");
       }
     }
     Field key = view.getField("key");
-    return parseRows(
-        view, key.isPresent() ? key.toKeyColumns() : List.of(), list.value.booleanValue());
+    if (!key.isPresent()) {
+      return parseRows(view, null, isList);
+    }
+    return parseRows(view, isList ? key.toTexts() : key.toKeyColumns(), isList);
   }
 
   private static ViewOptions parseEmbed(Field embed) {
@@ -100,23 +122,119 @@ public final class ViewFile {
     return parseRows(embed, embed.getField("on").toKeyColumns(), true);
   }
 
-  private static ViewOptions parseRows(Field rows, List<String> keyColumns, boolean isList) {
-    Field columns = rows.getField("columns");
-    Field order = rows.getField("order_by");
+  private static ViewOptions parseRows(
+      Field rows, @Nullable List<String> keyColumns, boolean isList) {
     return new ViewOptions(
         rows.name,
         rows.getField("table").toText(),
         keyColumns,
         isList,
-        new Selection(
-            columns.isPresent() ? columns.toTexts() : null,
-            rows.getField("where").listFields().stream().map(ViewFile::parseFilter).toList(),
-            order.isPresent()
-                ? order.toTexts().stream().map(ViewFile::parseSortKey).toList()
-                : List.of(),
-            parseLimit(rows.getField("limit"))),
+        parseSelection(rows),
         rows.getField("reference").listFields().stream().map(ViewFile::parseReference).toList(),
-        rows.getField("embed").listFields().stream().map(ViewFile::parseEmbed).toList());
+        rows.getField("embed").listFields().stream().map(ViewFile::parseEmbed).toList(),
+        rows.getField("join").listFields().stream().map(ViewFile::parseJoin).toList(),
+        rows.getField("aggregate").listFields().stream().map(ViewFile::parseAggregate).toList(),
+        parsePaging(rows));
+  }
+
+  private static Selection parseSelection(Field rows) {
+    Field columns = rows.getField("columns");
+    Field order = rows.getField("order_by");
+    List<String> sourceNames = listSourceNames(rows);
+    List<String> columnNames = null;
+    List<String> fieldNames = null;
+    if (columns.value.isObject()) {
+      columnNames = columns.toFieldTexts();
+      fieldNames = columns.listNames();
+    } else if (columns.isPresent()) {
+      columnNames = columns.toTexts();
+      fieldNames =
+          columnNames.stream()
+              .map(path -> JoinGraph.Column.parsePath(sourceNames, path).name())
+              .toList();
+    }
+    return new Selection(
+        columnNames,
+        Objects.equals(fieldNames, columnNames) ? null : fieldNames,
+        parseFilters(rows.getField("where")),
+        order.isPresent()
+            ? order.toTexts().stream().map(ViewFile::parseSortKey).toList()
+            : List.of(),
+        rows.getField("limit").findPositiveInteger());
+  }
+
+  /** Returns the names that can qualify a column. */
+  private static List<String> listSourceNames(Field view) {
+    var names = new ArrayList<String>();
+    for (String kind : List.of("join", "aggregate")) {
+      for (Field source : view.getField(kind).listFields()) {
+        if (source.name.isEmpty() || source.name.contains(".") || names.contains(source.name)) {
+          throw source.createError(
+              "named without \".\", and unlike every other join and aggregate");
+        }
+        names.add(source.name);
+      }
+    }
+    return names;
+  }
+
+  private static @Nullable Paging parsePaging(Field view) {
+    Integer pageSize = view.getField("page_size").findPositiveInteger();
+    Field maxPages = view.getField("max_pages");
+    if (pageSize == null) {
+      if (maxPages.isPresent()) {
+        throw maxPages.createError("used with \"page_size\"");
+      }
+      return null;
+    } else if (view.getField("limit").isPresent()) {
+      throw view.getField("limit").createError("left out of a view with \"page_size\"");
+    }
+    int pageCount =
+        Objects.requireNonNullElse(maxPages.findPositiveInteger(), DEFAULT_MAX_PAGE_COUNT);
+    if ((long) pageSize * pageCount > MAX_PAGED_ITEM_COUNT) {
+      throw view.getField("page_size")
+          .createError(
+              "at most %d divided by max_pages=%d".formatted(MAX_PAGED_ITEM_COUNT, pageCount));
+    }
+    return new Paging(pageSize, pageCount);
+  }
+
+  private static JoinOptions parseJoin(Field join) {
+    join.checkNames("table", "on");
+    return parseJoinedTable(join);
+  }
+
+  private static JoinOptions parseJoinedTable(Field join) {
+    String tableName = join.getField("table").toText();
+    Field on = join.getField("on");
+    if (on.value.isArray()) {
+      return new JoinOptions(join.name, tableName, on.toKeyColumns(), null);
+    } else if (!on.value.isObject() || on.value.isEmpty()) {
+      throw on.createError(
+          "an object that maps columns of table=%s to those of the view's table or an earlier join"
+              .formatted(tableName));
+    }
+    return new JoinOptions(join.name, tableName, on.listNames(), on.toFieldTexts());
+  }
+
+  private static AggregateOptions parseAggregate(Field aggregate) {
+    aggregate.checkNames("table", "on", "where", "count", "sum", "min", "max", "avg");
+    JoinOptions join = parseJoinedTable(aggregate);
+    var outputs = new ArrayList<Aggregate.Output>();
+    for (Aggregate.Function function : Aggregate.Function.values()) {
+      Field field = aggregate.getField(function.getSqlName());
+      if (function == Aggregate.Function.COUNT) {
+        if (field.toBoolean()) {
+          outputs.add(new Aggregate.Output(function, null));
+        }
+      } else if (field.isPresent()) {
+        field.toTexts().forEach(column -> outputs.add(new Aggregate.Output(function, column)));
+      }
+    }
+    if (outputs.isEmpty()) {
+      throw aggregate.createError("an object with one of count, sum, min, max and avg");
+    }
+    return new AggregateOptions(join, parseFilters(aggregate.getField("where")), outputs);
   }
 
   private static ReferenceOptions parseReference(Field reference) {
@@ -127,27 +245,67 @@ public final class ViewFile {
         reference.getField("on").toKeyColumns());
   }
 
-  private static Filter parseFilter(Field filter) {
-    if (filter.value.isContainerNode() || filter.value.asText().contains("\0")) {
-      throw filter.createError("one constant without NUL characters, or null");
+  private static List<Filter> parseFilters(Field where) {
+    return where.listFields().stream()
+        .flatMap(column -> parseColumnFilters(column).stream())
+        .toList();
+  }
+
+  private static List<Filter> parseColumnFilters(Field column) {
+    if (!column.value.isObject()) {
+      return List.of(Filter.ofEquality(column.name, parseConstant(column, column.value)));
     }
-    return new Filter(filter.name, filter.value.isNull() ? null : filter.value.asText());
+    List<String> symbols = Arrays.stream(Operator.values()).map(Operator::getSymbol).toList();
+    column.checkNames(Stream.concat(symbols.stream(), Stream.of("or_null")).toArray(String[]::new));
+    boolean acceptsNull = column.getField("or_null").toBoolean();
+    var filters = new ArrayList<Filter>();
+    for (Operator operator : Operator.values()) {
+      Field operand = column.getField(operator.getSymbol());
+      if (operand.isPresent()) {
+        filters.add(
+            new Filter(
+                column.name, operator, parseOperand(operand, operator, acceptsNull), acceptsNull));
+      }
+    }
+    if (filters.isEmpty()) {
+      throw column.createError("a constant, null, or an object with one of " + symbols);
+    }
+    return filters;
+  }
+
+  private static List<String> parseOperand(Field operand, Operator operator, boolean acceptsNull) {
+    if (operator == Operator.IN && (!operand.value.isArray() || operand.value.isEmpty())) {
+      throw operand.createError("an array of at least one constant");
+    }
+    var values = new ArrayList<String>();
+    for (JsonNode element : operator == Operator.IN ? operand.value : List.of(operand.value)) {
+      String value = parseConstant(operand, element);
+      if (value != null) {
+        values.add(value);
+      } else if (operator == Operator.IN || operator.isOrdering() || acceptsNull) {
+        throw operand.createError("free of null; \"or_null\": true also accepts NULL");
+      }
+    }
+    return values;
+  }
+
+  private static @Nullable String parseConstant(Field field, JsonNode value) {
+    if (value.isContainerNode() || value.asText().contains("\0")) {
+      throw field.createError("one constant without NUL characters, or null");
+    }
+    return value.isNull() ? null : value.asText();
   }
 
   private static SortKey parseSortKey(String text) {
     Matcher matcher = SORT_KEY.matcher(text);
-    return matcher.matches()
-        ? new SortKey(matcher.group(1), matcher.group(2) != null)
-        : new SortKey(text, false);
-  }
-
-  private static @Nullable Integer parseLimit(Field limit) {
-    if (!limit.isPresent()) {
-      return null;
-    } else if (!limit.value.isInt() || limit.value.intValue() < 1) {
-      throw limit.createError("a positive integer");
+    if (!matcher.matches()) {
+      return new SortKey(text, false);
     }
-    return limit.value.intValue();
+    boolean isDescending = matcher.group(2) != null;
+    return new SortKey(
+        matcher.group(1),
+        isDescending,
+        (isDescending ? "last" : "first").equalsIgnoreCase(matcher.group(3)));
   }
 
   /** A value with its path in the file. */
@@ -200,6 +358,29 @@ public final class ViewFile {
         throw createError("an array of distinct strings");
       }
       return texts;
+    }
+
+    boolean toBoolean() {
+      if (isPresent() && !value.isBoolean()) {
+        throw createError("true or false");
+      }
+      return value.booleanValue();
+    }
+
+    @Nullable Integer findPositiveInteger() {
+      if (isPresent() && (!value.isInt() || value.intValue() < 1)) {
+        throw createError("a positive integer");
+      }
+      return isPresent() ? value.intValue() : null;
+    }
+
+    /** Returns the texts of an object's fields. */
+    List<String> toFieldTexts() {
+      return listFields().stream().map(Field::toText).toList();
+    }
+
+    List<String> listNames() {
+      return listFields().stream().map(Field::name).toList();
     }
 
     List<String> toKeyColumns() {

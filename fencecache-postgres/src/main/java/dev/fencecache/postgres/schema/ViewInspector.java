@@ -1,163 +1,403 @@
 package dev.fencecache.postgres.schema;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.CachedView.Reference;
-import dev.fencecache.postgres.schema.Selection.Filter;
+import dev.fencecache.postgres.schema.JoinGraph.Column;
+import dev.fencecache.postgres.schema.Listing.SortColumn;
 import dev.fencecache.postgres.schema.Selection.SortKey;
-import dev.fencecache.postgres.schema.ViewOptions.ReferenceOptions;
+import dev.fencecache.postgres.schema.ViewOptions.AggregateOptions;
+import dev.fencecache.postgres.schema.ViewOptions.JoinOptions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Resolves a view's declaration, and refuses one that cannot be kept fresh or read by an index. */
+/** Resolves a view's declaration, and refuses one that cannot be kept fresh. */
 final class ViewInspector {
+  private static final int MAX_NAME_BYTES = 63;
+
   private final Connection connection;
   private final ViewOptions options;
   private final TableInspector table;
+
+  /** The view's table and the joins that are resolved so far, as numbered by {@link JoinGraph}. */
+  private final List<TableInspector> tables = new ArrayList<>();
+
+  private final List<Join> joins = new ArrayList<>();
+  private final List<Aggregate> aggregates = new ArrayList<>();
+
+  /** A step whose errors concern one field of the declaration. */
+  private interface Step<T> {
+    T run() throws SQLException;
+  }
 
   private ViewInspector(Connection connection, ViewOptions options) throws SQLException {
     this.connection = connection;
     this.options = options;
     this.table = new TableInspector(connection, options.tableName());
+    tables.add(table);
   }
 
   /** Throws {@link IllegalArgumentException}, naming the cause, if the view is unsupported. */
   static CachedView inspectView(Connection connection, ViewOptions options) throws SQLException {
-    return inspectPart(connection, "view=", options);
+    CachedView view = defineView(connection, options);
+    ViewIndexes.requireIndexes(connection, List.of(view));
+    return view;
   }
 
-  /** Returns advice on the indexes of a view that {@link #inspectView} accepts. */
-  static List<String> listWarnings(Connection connection, CachedView view) throws SQLException {
-    var warnings = new ArrayList<String>();
-    for (CachedView part : view.streamParts().toList()) {
-      new IndexCheck(connection, new TableInspector(connection, part.table().toSql()), part)
-          .findSortWarning()
-          .ifPresent(warning -> warnings.add(view.describeName() + ": " + warning));
-    }
-    return warnings;
+  /** Like {@link #inspectView}, but leaves the indexes to {@link ViewIndexes}. */
+  static CachedView defineView(Connection connection, ViewOptions options) throws SQLException {
+    return runStep(
+        "view=" + options.name(), () -> new ViewInspector(connection, options).defineView());
   }
 
-  private static CachedView inspectPart(Connection connection, String label, ViewOptions options)
-      throws SQLException {
+  private static <T> T runStep(String field, Step<T> step) throws SQLException {
     try {
-      return new ViewInspector(connection, options).defineView();
+      return step.run();
     } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(label + options.name() + ": " + e.getMessage(), e);
+      throw new IllegalArgumentException(field + ": " + e.getMessage(), e);
     } catch (SQLException e) {
       // A malformed name or constant, or a sort key whose type has no order.
       if (!Sql.hasState(e, "22", "42")) {
         throw e;
       }
-      throw new IllegalArgumentException(label + options.name() + ": " + Sql.describeFailure(e), e);
+      throw new IllegalArgumentException(field + ": " + Sql.describeFailure(e), e);
     }
   }
 
   private CachedView defineView() throws SQLException {
+    for (JoinOptions join : options.joins()) {
+      TableInspector joined = openTable("join=", join);
+      joins.add(runStep("join=" + join.name(), () -> defineJoin(join, joined)));
+      tables.add(joined);
+    }
+    for (AggregateOptions aggregate : options.aggregates()) {
+      TableInspector joined = openTable("aggregate=", aggregate.join());
+      aggregates.add(
+          runStep(
+              "aggregate=" + aggregate.join().name(), () -> defineAggregate(aggregate, joined)));
+      tables.add(joined);
+    }
+    List<String> keyColumns = options.keyColumns();
     KeyColumns key =
-        table.defineKey(
-            options.keyColumns().isEmpty() ? table.getPrimaryKey() : options.keyColumns());
-    Selection selection = options.selection();
-    selection.filters().forEach(this::checkFilter);
-    checkFieldNames();
+        runStep("key", () -> defineKey(keyColumns == null ? table.getPrimaryKey() : keyColumns));
+    checkSelection();
+    var references = new ArrayList<Reference>();
+    for (var reference : options.references()) {
+      KeyColumns columns =
+          runStep("reference=" + reference.name(), () -> defineKey(reference.columnNames()));
+      references.add(new Reference(reference.name(), reference.viewName(), columns));
+    }
+    boolean isListing = needsListing(key);
+    Optional<KeyColumns> rootKey = isListing ? Optional.of(defineRootKey(key)) : Optional.empty();
+    List<SortKey> sortKeys = completeSortKeys(key, rootKey);
     var view =
         new CachedView(
             options.name(),
             table.getTable(),
             key,
             options.list(),
-            new Selection(
-                selection.columnNames(),
-                selection.filters(),
-                completeSortKeys(key),
-                selection.limit()),
-            options.references().stream()
-                .map(
-                    reference ->
-                        new Reference(
-                            reference.name(),
-                            reference.viewName(),
-                            table.defineKey(reference.columnNames())))
-                .toList(),
-            defineEmbeds(key));
-    view.listSources().getFirst().columnNames().forEach(table::getColumn);
-    Sql.queryInTransaction(
-        connection,
-        "SELECT "
-            + view.createValueExpression()
-            + " FROM (SELECT NULL::text) w (primary_key) LIMIT 0");
-    new IndexCheck(connection, table, view).requireIndexes();
+            options.selection().withSortKeys(sortKeys),
+            references,
+            defineEmbeds(rootKey.orElse(key)),
+            aggregates,
+            rootKey.isEmpty()
+                ? null
+                : new Listing(
+                    rootKey.get(),
+                    !table.findPrimaryKey().isEmpty(),
+                    joins,
+                    runStep("order_by", () -> sortKeys.stream().map(this::defineSort).toList()),
+                    options.paging()));
+    checkFieldNames(view);
+    Sql.queryInTransaction(connection, createTrialQuery(view));
     return view;
   }
 
-  private List<CachedView> defineEmbeds(KeyColumns key) throws SQLException {
+  private static String createTrialQuery(CachedView view) {
+    String parameters =
+        "(SELECT NULL::text, NULL::timestamptz) w (primary_key, " + Filter.CLOCK_VARIABLE + ")";
+    if (view.listing() == null) {
+      return "SELECT %s FROM %s LIMIT 0".formatted(view.createValueExpression(), parameters);
+    }
+    var queries = new ListingQueries(view, view.listing());
+    return "SELECT %s FROM %s, %s LIMIT 0"
+        .formatted(queries.createEntryFields(), parameters, queries.createEntrySource());
+  }
+
+  /** A trigger can name a key only if the written row holds it, and the clock fires no trigger. */
+  private boolean needsListing(KeyColumns key) {
+    Selection selection = options.selection();
+    return !joins.isEmpty()
+        || options.paging() != null
+        || key.names().isEmpty()
+        || selection.filters().stream().anyMatch(Filter::usesClock)
+        || aggregates.stream()
+            .anyMatch(
+                aggregate ->
+                    options.list()
+                        || aggregate.usesClock()
+                        || !aggregate.join().parentColumns().equals(key.names()))
+        || streamPaths().anyMatch(path -> resolveColumn(path).sourceIndex() > 0);
+  }
+
+  /** Returns the columns that {@code columns}, {@code where} and {@code order_by} name. */
+  private Stream<String> streamPaths() {
+    Selection selection = options.selection();
+    return Stream.of(
+            Objects.requireNonNullElse(selection.columnNames(), List.<String>of()).stream(),
+            selection.filters().stream().map(Filter::column),
+            selection.sortKeys().stream().map(SortKey::column))
+        .flatMap(paths -> paths);
+  }
+
+  private TableInspector openTable(String label, JoinOptions join) throws SQLException {
+    return runStep(label + join.name(), () -> new TableInspector(connection, join.tableName()));
+  }
+
+  private Join defineJoin(JoinOptions join, TableInspector joined) {
+    KeyColumns key = joined.defineKey(join.columnNames());
+    KeyColumns parentKey =
+        defineKey(join.parentColumns() == null ? table.getPrimaryKey() : join.parentColumns());
+    checkSameForm("on", key, parentKey);
+    for (int index = 0; index < key.names().size(); index++) {
+      String name = key.names().get(index);
+      String parentName = parentKey.names().get(index);
+      if (!Objects.equals(
+          joined.getColumn(name).findString("collation"),
+          getColumn(parentName).findString("collation"))) {
+        throw new IllegalArgumentException(
+            "on compares column=%s with column=%s of another collation, which no index can serve"
+                .formatted(name, parentName));
+      }
+    }
+    return new Join(join.name(), joined.getTable(), key, parentKey.names());
+  }
+
+  private static void checkSameForm(String field, KeyColumns key, KeyColumns parentKey) {
+    if (!key.types().equals(parentKey.types())) {
+      throw new IllegalArgumentException(
+          "%s=%s of the form %s must equal %s of the form %s"
+              .formatted(
+                  field,
+                  key.names(),
+                  key.describeForm(),
+                  parentKey.names(),
+                  parentKey.describeForm()));
+    }
+  }
+
+  private Aggregate defineAggregate(AggregateOptions aggregate, TableInspector joined) {
+    aggregate
+        .filters()
+        .forEach(filter -> checkFilter(filter, getType(joined.getColumn(filter.column()))));
+    for (Aggregate.Output output : aggregate.outputs()) {
+      if (output.column() != null) {
+        String type = getType(joined.getColumn(output.column()));
+        if (!output.listAllowedTypes().contains(type)) {
+          throw new IllegalArgumentException(
+              "%s cannot take column=%s of type=%s; it takes types=%s"
+                  .formatted(
+                      output.function().getSqlName(),
+                      output.column(),
+                      type,
+                      output.listAllowedTypes()));
+        }
+      }
+    }
+    return new Aggregate(
+        defineJoin(aggregate.join(), joined), aggregate.filters(), aggregate.outputs());
+  }
+
+  private List<CachedView> defineEmbeds(KeyColumns parentKey) throws SQLException {
     var embeds = new ArrayList<CachedView>();
     for (ViewOptions embedOptions : options.embeds()) {
-      if (!Set.copyOf(key.names()).equals(Set.copyOf(table.findPrimaryKey()))) {
+      String field = "embed=" + embedOptions.name();
+      if (!Set.copyOf(parentKey.names()).equals(Set.copyOf(table.findPrimaryKey()))) {
         throw new IllegalArgumentException(
-            ("embed=%s needs the primary key as the view's key, because its rows must hold that key;"
-                    + " embed them in another view, and add a reference to it")
-                .formatted(embedOptions.name()));
+            field
+                + " needs the primary key as the view's key, because its rows must hold that key;"
+                + " embed them in another view, and add a reference to it");
       }
-      CachedView embed = inspectPart(connection, "embed=", embedOptions);
-      if (!embed.key().types().equals(key.types())) {
+      CachedView embed =
+          runStep(field, () -> new ViewInspector(connection, embedOptions).defineView());
+      if (embed.listing() != null) {
         throw new IllegalArgumentException(
-            "embed=%s has on=%s of the form %s, but the key %s has the form %s"
-                .formatted(
-                    embed.name(),
-                    embed.key().names(),
-                    embed.key().describeForm(),
-                    key.names(),
-                    key.describeForm()));
+            field
+                + " cannot compare with \"now\"; declare its rows as a list view, and add a reference to it");
       }
+      checkSameForm(field + ": on", embed.key(), parentKey);
       embeds.add(embed);
     }
     return embeds;
   }
 
-  /** The primary key breaks ties, also between rows that a dropped unique index has let in. */
-  private List<SortKey> completeSortKeys(KeyColumns key) {
+  private KeyColumns defineKey(List<String> paths) {
+    var types = new ArrayList<KeyType>();
+    for (String path : paths) {
+      Column column = resolveColumn(path);
+      if (column.sourceIndex() > joins.size()) {
+        throw new IllegalArgumentException("column=" + path + " belongs to an aggregate");
+      }
+      types.addAll(tables.get(column.sourceIndex()).defineKey(List.of(column.name())).types());
+    }
+    return new KeyColumns(paths, types);
+  }
+
+  /** Without a primary key, rows are identified by the columns that no listed row has as NULL. */
+  private KeyColumns defineRootKey(KeyColumns key) throws SQLException {
+    if (!table.findPrimaryKey().isEmpty()) {
+      return table.defineKey(table.getPrimaryKey());
+    }
+    List<String> linkColumns =
+        Stream.concat(
+                joins.stream().flatMap(join -> join.parentColumns().stream()), key.names().stream())
+            .filter(path -> resolveColumn(path).sourceIndex() == 0)
+            .distinct()
+            .toList();
+    return table.defineKey(
+        linkColumns.isEmpty()
+            ? table.getPrimaryKey()
+            : new IndexCheck(connection, table, linkColumns, List.of()).orderKeyByIndex());
+  }
+
+  /** The primary keys break ties, also between rows that a dropped unique index has let in. */
+  private List<SortKey> completeSortKeys(KeyColumns key, Optional<KeyColumns> rootKey) {
+    var paths =
+        new ArrayList<>(
+            rootKey
+                .map(KeyColumns::names)
+                .orElseGet(() -> options.list() ? table.getPrimaryKey() : table.findPrimaryKey()));
+    for (int index = 0; index < joins.size(); index++) {
+      Join join = joins.get(index);
+      tables.get(index + 1).findPrimaryKey().stream()
+          .filter(column -> !join.key().names().contains(column))
+          .map(column -> join.name() + "." + column)
+          .filter(path -> SortType.findType(findType(path)).isPresent())
+          .forEach(paths::add);
+    }
     var sortKeys = new ArrayList<>(options.selection().sortKeys());
-    for (String column : options.list() ? table.getPrimaryKey() : table.findPrimaryKey()) {
-      if (!key.names().contains(column)
-          && sortKeys.stream().noneMatch(sortKey -> sortKey.column().equals(column))) {
-        sortKeys.add(new SortKey(column, false));
+    for (String path : paths) {
+      if (!key.names().contains(path)
+          && sortKeys.stream().noneMatch(sortKey -> sortKey.column().equals(path))) {
+        sortKeys.add(new SortKey(path, false));
       }
     }
     return sortKeys;
   }
 
-  private void checkFilter(Filter filter) {
-    Row column = table.getColumn(filter.column());
-    String type = column.getString("base_type");
-    String value = filter.value();
-    if (value != null && !column.isTrue("is_enum") && !filter.listAllowedTypes().contains(type)) {
-      throw new IllegalArgumentException(
-          ("where cannot compare column=%s of type=%s with value=%s; it takes null, booleans, integers,"
-                  + " numerics, text, UUIDs, enums, and dates and times as they are spelled in keys")
-              .formatted(filter.column(), type, value));
+  private SortColumn defineSort(SortKey sortKey) {
+    String typeName = findType(sortKey.column());
+    SortType type =
+        SortType.findType(typeName)
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "column=%s has type=%s; a listing sorts by numbers, text, booleans, UUIDs, enums, dates and timestamps"
+                            .formatted(sortKey.column(), typeName)));
+    return new SortColumn(
+        type, type == SortType.TEXT ? getColumn(sortKey.column()).getString("collation") : null);
+  }
+
+  private void checkSelection() throws SQLException {
+    Selection selection = options.selection();
+    for (String path : Objects.requireNonNullElse(selection.columnNames(), List.<String>of())) {
+      runStep("columns", () -> findType(path));
+    }
+    for (SortKey sortKey : selection.sortKeys()) {
+      runStep("order_by", () -> findType(sortKey.column()));
+    }
+    for (Filter filter : selection.filters()) {
+      checkFilter(filter, runStep("where", () -> findType(filter.column())));
     }
   }
 
-  private void checkFieldNames() {
+  private static void checkFilter(Filter filter, String type) {
+    if (!filter.values().isEmpty() && !filter.listAllowedTypes().contains(type)) {
+      throw new IllegalArgumentException(
+          "where cannot compare column=%s of type=%s with value=%s; %s takes %s, and dates and times as they are spelled in keys"
+              .formatted(
+                  filter.column(),
+                  type,
+                  String.join(",", filter.values()),
+                  filter.operator().getSymbol(),
+                  filter.operator().isOrdering()
+                      ? "numbers, \"now\""
+                      : "null, booleans, integers, numerics, text, UUIDs, enums"));
+    }
+  }
+
+  private void checkFieldNames(CachedView view) {
+    List<String> columnFields =
+        Objects.requireNonNullElse(view.selection().findFieldNames(), table.listColumnNames());
     var names = new HashSet<String>();
-    Stream.of(
-            Objects.requireNonNullElse(options.selection().columnNames(), table.listColumnNames()),
-            options.references().stream().map(ReferenceOptions::name).toList(),
-            options.embeds().stream().map(ViewOptions::name).toList())
-        .flatMap(List::stream)
-        .forEach(
+    for (String name :
+        Stream.concat(columnFields.stream(), view.listNestedFieldNames().stream()).toList()) {
+      if (!names.add(name)) {
+        throw new IllegalArgumentException(
+            "field=%s occurs twice among the columns, references, embeds and aggregates; rename one, or leave the column out of \"columns\""
+                .formatted(name));
+      }
+    }
+    // PostgreSQL would truncate a longer name.
+    Stream.concat(
+            columnFields.stream(),
+            aggregates.stream()
+                .flatMap(aggregate -> aggregate.outputs().stream())
+                .map(Aggregate.Output::createFieldName))
+        .filter(name -> name.getBytes(UTF_8).length > MAX_NAME_BYTES)
+        .findFirst()
+        .ifPresent(
             name -> {
-              if (!names.add(name)) {
-                throw new IllegalArgumentException(
-                    "field=%s occurs twice among the columns, references and embeds; rename one, or leave the column out of \"columns\""
-                        .formatted(name));
-              }
+              throw new IllegalArgumentException(
+                  "field=%s exceeds name_bytes=%d".formatted(name, MAX_NAME_BYTES));
             });
+  }
+
+  private Column resolveColumn(String path) {
+    return Column.parsePath(
+        Stream.concat(joins.stream(), aggregates.stream().map(Aggregate::join))
+            .map(Join::name)
+            .toList(),
+        path);
+  }
+
+  private Row getColumn(String path) {
+    Column column = resolveColumn(path);
+    return tables.get(column.sourceIndex()).getColumn(column.name());
+  }
+
+  /** Returns the base type of a column or of an aggregate's output. */
+  private String findType(String path) {
+    Column column = resolveColumn(path);
+    if (column.sourceIndex() <= joins.size()) {
+      return getType(getColumn(path));
+    }
+    Aggregate aggregate = aggregates.get(column.sourceIndex() - joins.size() - 1);
+    for (Aggregate.Output output : aggregate.outputs()) {
+      if (output.createFieldName().equals(column.name())) {
+        return output.column() == null
+            ? "bigint"
+            : getType(tables.get(column.sourceIndex()).getColumn(output.column()));
+      }
+    }
+    throw new IllegalArgumentException(
+        "aggregate=%s has no field=%s; its fields are %s"
+            .formatted(
+                aggregate.join().name(),
+                column.name(),
+                aggregate.outputs().stream().map(Aggregate.Output::createFieldName).toList()));
+  }
+
+  private static String getType(Row column) {
+    return column.isTrue("is_enum") ? "anyenum" : column.getString("base_type");
   }
 }

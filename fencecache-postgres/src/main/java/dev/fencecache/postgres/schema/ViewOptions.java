@@ -1,23 +1,47 @@
 package dev.fencecache.postgres.schema;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A user's declaration of a view. Embedded rows are declared like a list whose key columns are
  * their {@code on} columns.
  *
  * @param tableName as in SQL: optionally qualified, and folded unless quoted
- * @param keyColumns empty for the primary key
+ * @param keyColumns null for the primary key
  */
 public record ViewOptions(
     String name,
     String tableName,
-    List<String> keyColumns,
+    @Nullable List<String> keyColumns,
     boolean list,
     Selection selection,
     List<ReferenceOptions> references,
-    List<ViewOptions> embeds) {
+    List<ViewOptions> embeds,
+    List<JoinOptions> joins,
+    List<AggregateOptions> aggregates,
+    @Nullable Paging paging) {
 
   /** Declares the field {@code name} as the value of another view. */
   public record ReferenceOptions(String name, String viewName, List<String> columnNames) {}
+
+  /**
+   * Declares a {@link Join}.
+   *
+   * @param parentColumns null for the primary key of the view's table
+   */
+  public record JoinOptions(
+      String name,
+      String tableName,
+      List<String> columnNames,
+      @Nullable List<String> parentColumns) {
+    static JoinOptions of(Join join) {
+      return new JoinOptions(
+          join.name(), join.table().toSql(), join.key().names(), join.parentColumns());
+    }
+  }
+
+  /** Declares an {@link Aggregate}. */
+  public record AggregateOptions(
+      JoinOptions join, List<Filter> filters, List<Aggregate.Output> outputs) {}
 }

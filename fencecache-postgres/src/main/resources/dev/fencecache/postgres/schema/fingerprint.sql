@@ -151,8 +151,8 @@ BEGIN
   IF missing_columns <> '{}' THEN
     RETURN ARRAY[format('!%s or its column=%I does not exist', subject, missing_columns[1])];
   END IF;
-  -- A key must have one row, or else rows in a total order.
-  IF NOT EXISTS (
+  -- A key must have one row, or else rows in a total order. A listing orders its entries itself.
+  IF source.fixed_columns <> '{}' AND NOT EXISTS (
     SELECT FROM pg_index WHERE indrelid = table_ids[1] AND indisunique AND indisvalid
        AND (indimmediate OR NOT source.is_writable) AND (indpred IS NULL OR NOT source.had_primary_key)
        AND (indkey::int2[])[:indnkeyatts - 1] OPERATOR(pg_catalog.<@) key_numbers) THEN

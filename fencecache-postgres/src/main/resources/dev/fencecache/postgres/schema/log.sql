@@ -69,6 +69,7 @@ BEGIN
      WHERE key_prefix = ANY (appended.changed_prefixes);
   END IF;
   appended := fencecache.assign_history(appended, head, known_history_id, known_position, known_version_base);
+  appended := fencecache.maintain_listings(appended, head.snapshot);
 
   IF NOT appended.is_every_key THEN
     write_count := (SELECT count(*) FROM fencecache.list_writes(head.snapshot, appended.snapshot));

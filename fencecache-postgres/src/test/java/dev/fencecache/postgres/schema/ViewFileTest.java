@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.fencecache.postgres.schema.Selection.Filter;
 import dev.fencecache.postgres.schema.Selection.SortKey;
 import java.nio.charset.Charset;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,7 +27,8 @@ class ViewFileTest {
         .containsExactly(
             new SortKey("é", true), new SortKey("desc", false), new SortKey("b c", false));
     assertThat(selection.filters())
-        .containsExactly(new Filter("n", "0.10000000000000000001"), new Filter("d", null));
+        .containsExactly(
+            Filter.ofEquality("n", "0.10000000000000000001"), Filter.ofEquality("d", null));
   }
 
   @ParameterizedTest

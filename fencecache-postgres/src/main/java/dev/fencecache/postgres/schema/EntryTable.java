@@ -1,0 +1,139 @@
+package dev.fencecache.postgres.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.schema.Definition.KeyLocation;
+import dev.fencecache.postgres.schema.Listing.SortColumn;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Generates the SQL that creates and reads the table of one listing's items. */
+final class EntryTable {
+  private final CachedView view;
+  private final Listing listing;
+
+  EntryTable(CachedView view, Listing listing) {
+    this.view = view;
+    this.listing = listing;
+  }
+
+  static String getSortColumnName(int sortIndex) {
+    return "sort_" + (sortIndex + 1);
+  }
+
+  /** Returns the name of the table and of its refresh function, which needs no quoting. */
+  String getName() {
+    return "listing_"
+        + UUID.nameUUIDFromBytes(view.keyPrefix().getBytes(UTF_8)).toString().replace("-", "");
+  }
+
+  String toSql() {
+    return "fencecache." + getName();
+  }
+
+  KeyLocation locateKeys() {
+    return new KeyLocation(
+        new TableName("fencecache", getName()),
+        new KeyColumns(List.of("key"), List.of(KeyType.TEXT)),
+        "true",
+        listing.paging() == null ? "" : "1");
+  }
+
+  /** Returns the number of items in one value. */
+  int getPageSize() {
+    if (listing.paging() != null) {
+      return listing.paging().pageSize();
+    }
+    int limit = Objects.requireNonNullElse(view.selection().limit(), Integer.MAX_VALUE);
+    return view.list() ? Math.min(limit, ViewExpression.MAX_ROW_COUNT) : 1;
+  }
+
+  /** Returns the sort columns, each after a comma. */
+  String joinSortColumns() {
+    return joinSortColumns(_ -> "");
+  }
+
+  String createDefinition() {
+    String clockIndexes =
+        """
+        CREATE INDEX ON %1$s (stable_from) WHERE stable_from IS NOT NULL;
+        CREATE INDEX ON %1$s (stable_until) WHERE stable_until IS NOT NULL;
+        """;
+    return ("""
+            CREATE TABLE %1$s (
+              root text COLLATE "C" NOT NULL, key text COLLATE "C", item bytea NOT NULL, item_digest bytea NOT NULL,
+              stable_from timestamptz, stable_until timestamptz%2$s
+            ) WITH (vacuum_truncate = off, autovacuum_vacuum_scale_factor = 0.02);
+            ALTER TABLE %1$s REPLICA IDENTITY FULL;
+            CREATE INDEX ON %1$s (root);
+            CREATE INDEX ON %1$s (%3$s);
+            SELECT fencecache.guard_listing_table('%1$s', 'AFTER INSERT OR UPDATE OR DELETE OR TRUNCATE', 'record');
+            """
+            + (view.usesClock() ? clockIndexes : ""))
+        .formatted(toSql(), joinSortColumns(this::formatSortType), createOrder());
+  }
+
+  /** Returns the SQL for the digests, in order, of the items that list {@code c.key} shows. */
+  String createItemDigests() {
+    int pageCount = listing.paging() == null ? 1 : listing.paging().maxPageCount();
+    return "(SELECT coalesce(string_agg(element, ''), '') FROM (%s) e (element) HAVING fencecache.check_deadline(deadline))"
+        .formatted(createScan("item_digest", "c.key", pageCount * getPageSize()));
+  }
+
+  /** Returns the SQL for the value of {@code w.primary_key}. */
+  String createValue() {
+    if (listing.paging() == null) {
+      String items = createScan("item", "w.primary_key", getPageSize());
+      return view.list() ? ViewExpression.createArray(items) : "(" + items + ")";
+    }
+    String items =
+        createScan("item", "p.list_key", getPageSize())
+            + " OFFSET (p.page::bigint - 1) * "
+            + getPageSize();
+    // The count is a key of its own, so that a change to it invalidates no page.
+    return """
+        (SELECT CASE p.page WHEN '%1$s'
+                THEN convert_to(coalesce(
+                       (SELECT item_count FROM fencecache.listing_count WHERE key = %2$s || p.list_key), 0)::text, 'UTF8')
+                ELSE '{"total_count":' || %3$s || ',"items":' || %4$s || '}' END
+           FROM (SELECT part AS page, left(w.primary_key, -length(part)) AS list_key
+                   FROM split_part(w.primary_key, ':', -1) part) p)"""
+        .formatted(
+            Paging.COUNT_PART,
+            Sql.quoteLiteral(view.keyPrefix()),
+            ViewExpression.createReference(
+                "concat(%s, p.list_key, '%s')"
+                    .formatted(Sql.quoteLiteral(view.keyPrefix()), Paging.COUNT_PART)),
+            ViewExpression.createArray(items));
+  }
+
+  private String createScan(String column, String key, int rowCount) {
+    return "SELECT %s FROM %s WHERE key = %s ORDER BY %s LIMIT %s"
+        .formatted(column, toSql(), key, createOrder(), rowCount);
+  }
+
+  /** The digest makes the order total, and lets a comparison of pages read only the index. */
+  private String createOrder() {
+    return "key%s, item_digest"
+        .formatted(
+            joinSortColumns(index -> view.selection().sortKeys().get(index).formatDirection()));
+  }
+
+  private String formatSortType(int sortIndex) {
+    SortColumn column = listing.sortColumns().get(sortIndex);
+    return " "
+        + column.type().getSqlName()
+        + (column.collation() == null ? "" : " COLLATE " + column.collation());
+  }
+
+  private String joinSortColumns(IntFunction<String> suffixFactory) {
+    return IntStream.range(0, listing.sortColumns().size())
+        .mapToObj(index -> ", " + getSortColumnName(index) + suffixFactory.apply(index))
+        .collect(Collectors.joining());
+  }
+}

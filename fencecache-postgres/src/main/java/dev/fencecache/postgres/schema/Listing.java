@@ -1,0 +1,22 @@
+package dev.fencecache.postgres.schema;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The further parts of a view whose items rounds store in an entry table; see {@code listing.sql}.
+ *
+ * @param rootKey the columns that identify a row of the view's own table, or its duplicates
+ * @param hasPrimaryKey whether {@code rootKey} is the primary key
+ * @param sortColumns parallel to the view's sort keys
+ */
+public record Listing(
+    KeyColumns rootKey,
+    boolean hasPrimaryKey,
+    List<Join> joins,
+    List<SortColumn> sortColumns,
+    @Nullable Paging paging) {
+
+  /** {@code collation} is a qualified SQL name, and null unless the type is text. */
+  public record SortColumn(SortType type, @Nullable String collation) {}
+}

@@ -1,0 +1,257 @@
+package dev.fencecache.postgres.schema;
+
+import static dev.fencecache.postgres.jdbc.Sql.quoteIdentifier;
+import static dev.fencecache.postgres.schema.Filter.CLOCK_VARIABLE;
+
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.schema.JoinGraph.Column;
+import dev.fencecache.postgres.schema.JoinGraph.Edge;
+import dev.fencecache.postgres.schema.Selection.SortKey;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Generates the queries of a listing's source tables. The row of source {@code N} is {@code tN},
+ * and {@code t} has the columns of all sources under their names in the definition.
+ *
+ * <p>Each table is read in a subquery of its own, by its join columns alone. So the cost follows
+ * the number of changed rows, whatever the planner's statistics say.
+ */
+final class ListingQueries {
+  /** With a key of the greatest length, this many 4-byte characters fit into one index row. */
+  private static final int MAX_SORT_CHARACTER_COUNT = 320;
+
+  private final CachedView view;
+  private final Listing listing;
+  private final JoinGraph graph;
+
+  ListingQueries(CachedView view, Listing listing) {
+    this.view = view;
+    this.listing = listing;
+    graph = new JoinGraph(view, listing);
+  }
+
+  /** Returns the query of all roots in order, or of those after {@code w.primary_key}. */
+  String createRootScan(boolean hasCursor) {
+    KeyColumns key = listing.rootKey();
+    return "SELECT %1$s FROM (SELECT DISTINCT %2$s FROM %3$s t WHERE %4$s AND %5$s ORDER BY %2$s) t"
+        .formatted(
+            key.createKeyExpression("", "t."),
+            Sql.joinIdentifiers("t.", key.names()),
+            view.table().toSql(),
+            key.createNotNullTest("t."),
+            hasCursor ? key.createComparison(">") : "true");
+  }
+
+  /**
+   * Returns the branches of a union with the roots that the rows of {@code change} lead to now. If
+   * a row on the way has changed too, its own change leads to the earlier roots.
+   */
+  String createJoinedRoots() {
+    var sql = new StringBuilder();
+    for (int sourceIndex = 1; sourceIndex < graph.getSourceCount(); sourceIndex++) {
+      Edge edge = graph.getEdge(sourceIndex);
+      var lookups =
+          new ArrayList<>(
+              List.of(createLookup(edge.parentIndex(), edge.parentKey().createCondition())));
+      while (edge.parentIndex() != 0) {
+        String childRow = "t" + edge.parentIndex() + ".";
+        edge = graph.getEdge(edge.parentIndex());
+        lookups.add(
+            createLookup(
+                edge.parentIndex(),
+                createEquality(
+                    edge.parentKey(), Sql.joinIdentifiers(childRow, edge.childKey().names()))));
+      }
+      sql.append(
+          """
+          UNION ALL SELECT %s COLLATE "C"
+                FROM (SELECT * FROM (SELECT DISTINCT key FROM change WHERE source_index = %s OFFSET 0) c
+                       WHERE fencecache.check_deadline(deadline) OFFSET 0) w (primary_key),
+                     %s
+               WHERE %s
+          """
+              .formatted(
+                  listing.rootKey().createKeyExpression("", "t0."),
+                  sourceIndex,
+                  String.join(", ", lookups),
+                  listing.rootKey().createNotNullTest("t0.")));
+    }
+    return sql.toString();
+  }
+
+  /** Returns the columns of an entry. One that only the clock excludes has no key. */
+  String createEntryFields() {
+    var fields =
+        new ArrayList<>(
+            List.of(
+                "w.primary_key",
+                "CASE WHEN %s THEN k.key END"
+                    .formatted(Filter.createCondition(streamFilters(/* dependsOnClock= */ true))),
+                "i.item",
+                "substr(sha256(i.item), 1, 16)",
+                createStableBound("greatest", "max", "<="),
+                createStableBound("least", "min", ">")));
+    List<SortKey> sortKeys = view.selection().sortKeys();
+    long textCount =
+        listing.sortColumns().stream().filter(column -> column.type() == SortType.TEXT).count();
+    for (int index = 0; index < sortKeys.size(); index++) {
+      fields.add(
+          listing
+              .sortColumns()
+              .get(index)
+              .type()
+              .createValue(
+                  "t." + quoteIdentifier(sortKeys.get(index).column()),
+                  MAX_SORT_CHARACTER_COUNT / (int) Math.max(1, textCount)));
+    }
+    return String.join(", ", fields);
+  }
+
+  /** Returns the FROM items and the WHERE clause for the entries of root {@code w.primary_key}. */
+  String createEntrySource() {
+    var items = new ArrayList<>(List.of(createLookup(0, listing.rootKey().createCondition())));
+    for (int sourceIndex = 1; sourceIndex <= listing.joins().size(); sourceIndex++) {
+      items.add(createLookup(sourceIndex, createJoinCondition(graph.getJoin(sourceIndex))));
+    }
+    for (int index = 0; index < view.aggregates().size(); index++) {
+      Aggregate aggregate = view.aggregates().get(index);
+      items.add(
+          "LATERAL (%s) t%s"
+              .formatted(
+                  aggregate.createQuery(createJoinCondition(aggregate.join())),
+                  graph.getAggregateSourceIndex(index)));
+    }
+    items.add("LATERAL (SELECT %s) t".formatted(createNamedColumns()));
+    items.add("LATERAL (SELECT %s) r".formatted(view.selection().createSelectList("t0.*")));
+    items.add("LATERAL (SELECT %s) k (key)".formatted(createListKey()));
+    String rootColumns = Sql.joinIdentifiers("t0.", listing.rootKey().names());
+    String item =
+        ViewExpression.createObject(
+            view,
+            key -> createEquality(key, rootColumns),
+            index -> "row_to_json(t%s.*)".formatted(graph.getAggregateSourceIndex(index)));
+    // The filters precede the item, which most rows do not need.
+    String condition =
+        "%s AND octet_length(k.key) <= %s AND %s"
+            .formatted(
+                view.key().createNotNullTest("t."),
+                Limits.MAX_KEY_BYTES,
+                Filter.createCondition(streamFilters(/* dependsOnClock= */ false)));
+    items.add("LATERAL (SELECT %s WHERE %s OFFSET 0) i (item)".formatted(item, condition));
+    return String.join(",\n                  ", items);
+  }
+
+  /** Returns the SQL that each text column of {@code order_by} has its entry column's collation. */
+  String createCollationTest(String entryTable) {
+    var tests = new ArrayList<>(List.of("true"));
+    for (int index = 0; index < listing.sortColumns().size(); index++) {
+      if (listing.sortColumns().get(index).collation() != null) {
+        Column column = graph.resolveColumn(view.selection().sortKeys().get(index).column());
+        tests.add(
+            "pg_collation_for((NULL::%s).%s) = pg_collation_for((NULL::%s).%s)"
+                .formatted(
+                    graph.getTable(column.sourceIndex()).toSql(),
+                    quoteIdentifier(column.name()),
+                    entryTable,
+                    EntryTable.getSortColumnName(index)));
+      }
+    }
+    return String.join(" AND ", tests);
+  }
+
+  private Stream<Filter> streamFilters(boolean dependsOnClock) {
+    return view.selection().filters().stream()
+        .filter(
+            filter -> {
+              Column column = graph.resolveColumn(filter.column());
+              return dependsOnClock
+                  == (filter.usesClock()
+                      || (graph.isAggregateOutput(column)
+                          && graph.getAggregate(column).usesClock()));
+            });
+  }
+
+  /** A page's key is that of its list, followed by its number. */
+  private String createListKey() {
+    KeyColumns key = view.key();
+    if (key.names().isEmpty()) {
+      return "''::text";
+    }
+    return listing.paging() == null
+        ? key.createKeyExpression("", "t.")
+        : "concat(%s, ':')".formatted(key.createEncodedParts("t."));
+  }
+
+  /** Returns the nearest time, on one side of the clock, at which the entry can change. */
+  private String createStableBound(String function, String aggregateFunction, String operator) {
+    var times =
+        new ArrayList<>(List.of(createBound(view.selection().filters(), function, operator)));
+    for (Aggregate aggregate : view.aggregates().stream().filter(Aggregate::usesClock).toList()) {
+      String bound = createBound(aggregate.filters(), function, operator);
+      times.add(
+          "(%s)"
+              .formatted(
+                  aggregate.createQuery(
+                      aggregateFunction + "(" + bound + ")",
+                      createJoinCondition(aggregate.join()))));
+    }
+    return function + "(" + String.join(", ", times) + ")";
+  }
+
+  private static String createBound(List<Filter> filters, String function, String operator) {
+    return filters.stream()
+        .filter(Filter::usesClock)
+        .map(
+            filter ->
+                ", CASE WHEN %1$s %2$s %3$s THEN %1$s END"
+                    .formatted(filter.createTransitionTime(), operator, CLOCK_VARIABLE))
+        .collect(Collectors.joining("", function + "(NULL::timestamptz", ")"));
+  }
+
+  private String createNamedColumns() {
+    Selection selection = view.selection();
+    var paths = new LinkedHashSet<>(view.key().names());
+    paths.addAll(Objects.requireNonNullElse(selection.columnNames(), List.of()));
+    selection.filters().forEach(filter -> paths.add(filter.column()));
+    selection.sortKeys().forEach(sortKey -> paths.add(sortKey.column()));
+    view.references().forEach(reference -> paths.addAll(reference.key().names()));
+    return paths.stream()
+        .map(path -> formatColumn(path) + " AS " + quoteIdentifier(path))
+        .collect(Collectors.joining(", "));
+  }
+
+  private String createLookup(int sourceIndex, String condition) {
+    return "LATERAL (SELECT * FROM %s t WHERE %s OFFSET 0) t%s"
+        .formatted(graph.getTable(sourceIndex).toSql(), condition, sourceIndex);
+  }
+
+  private String createJoinCondition(Join join) {
+    return createEquality(
+        join.key(),
+        join.parentColumns().stream().map(this::formatColumn).collect(Collectors.joining(", ")));
+  }
+
+  private static String createEquality(KeyColumns key, String values) {
+    return "(%s) = (%s)".formatted(Sql.joinIdentifiers("t.", key.names()), values);
+  }
+
+  private String formatColumn(String path) {
+    Column column = graph.resolveColumn(path);
+    return "t" + column.sourceIndex() + "." + quoteIdentifier(column.name());
+  }
+
+  /** Returns the quoted names of the source tables. */
+  String joinTableNames() {
+    return IntStream.range(0, graph.getSourceCount())
+        .mapToObj(sourceIndex -> graph.getTable(sourceIndex).toSql())
+        .distinct()
+        .collect(Collectors.joining(", "));
+  }
+}

@@ -1,0 +1,109 @@
+package dev.fencecache.postgres.schema;
+
+import static java.util.Map.entry;
+
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.postgres.jdbc.Sql;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Generates the installer's statements for the listings among some definitions. */
+final class ListingScripts {
+  private static final Pattern PLACEHOLDER = Pattern.compile("\\$\\{(\\w+)}");
+
+  private final CachedView view;
+  private final Listing listing;
+  private final EntryTable table;
+
+  private ListingScripts(CachedView view, Listing listing) {
+    this.view = view;
+    this.listing = listing;
+    table = new EntryTable(view, listing);
+  }
+
+  /** These can wait for reads and delete many rows, so they precede the log's lock. */
+  static String dropEntries(List<Definition> definitions) {
+    return joinStatements(
+        definitions,
+        scripts ->
+            """
+            DROP FUNCTION IF EXISTS %1$s;
+            DROP TABLE IF EXISTS %1$s;
+            DELETE FROM fencecache.listing_change WHERE key_prefix = %2$s;
+            DELETE FROM fencecache.listing_count WHERE starts_with(key, %2$s);
+            """
+                .formatted(scripts.table.toSql(), scripts.quotePrefix()));
+  }
+
+  /** Follows {@link #dropEntries} under the log's lock. */
+  static String removeListings(List<Definition> definitions) {
+    return joinStatements(
+        definitions,
+        scripts ->
+            "DELETE FROM fencecache.listing WHERE key_prefix = %s;\n"
+                .formatted(scripts.quotePrefix()));
+  }
+
+  /** Creates empty listings, which an origin then builds. */
+  static String createListings(List<Definition> definitions) {
+    return joinStatements(definitions, ListingScripts::createListing);
+  }
+
+  private static String joinStatements(
+      List<Definition> definitions, Function<ListingScripts, String> generator) {
+    return definitions.stream()
+        .map(
+            definition ->
+                definition instanceof CachedView view && view.listing() != null
+                    ? generator.apply(new ListingScripts(view, view.listing()))
+                    : "")
+        .collect(Collectors.joining());
+  }
+
+  /** The settings make items print as other views do, and keep every plan an index scan. */
+  private String createListing() {
+    return table.createDefinition()
+        + """
+        CREATE FUNCTION %s(
+          INOUT listing fencecache.listing, previous_snapshot pg_snapshot, max_row_count integer)
+        LANGUAGE plpgsql SET TimeZone = UTC SET IntervalStyle = iso_8601 SET bytea_output = hex
+        SET extra_float_digits = 1 SET enable_sort = on SET enable_seqscan = off SET enable_bitmapscan = off
+        SET enable_tidscan = on SET enable_memoize = off SET jit = off SET work_mem = '32MB'
+        SET plan_cache_mode = force_generic_plan AS %s;
+        INSERT INTO fencecache.listing VALUES (%s, '%s');
+        """
+            .formatted(
+                table.toSql(), Scripts.quoteBody(createBody()), quotePrefix(), table.getName());
+  }
+
+  private String createBody() {
+    var queries = new ListingQueries(view, listing);
+    Map<String, Object> values =
+        Map.ofEntries(
+            entry("entryTable", table.toSql()),
+            entry("sortColumns", table.joinSortColumns()),
+            entry("itemDigests", table.createItemDigests()),
+            entry("pageSize", table.getPageSize()),
+            entry("isPaged", listing.paging() != null),
+            entry("usesClock", view.usesClock()),
+            entry("maxKeyBytes", Limits.MAX_KEY_BYTES),
+            entry("sourceTables", queries.joinTableNames()),
+            entry("collationTest", queries.createCollationTest(table.toSql())),
+            entry("firstRoots", queries.createRootScan(/* hasCursor= */ false)),
+            entry("nextRoots", queries.createRootScan(/* hasCursor= */ true)),
+            entry("joinedRoots", queries.createJoinedRoots()),
+            entry("entryFields", queries.createEntryFields()),
+            entry("entrySource", queries.createEntrySource()));
+    return PLACEHOLDER
+        .matcher(SchemaFiles.readFile("listing-template.sql"))
+        .replaceAll(match -> Matcher.quoteReplacement(String.valueOf(values.get(match.group(1)))));
+  }
+
+  private String quotePrefix() {
+    return Sql.quoteLiteral(view.keyPrefix());
+  }
+}

@@ -1,0 +1,193 @@
+-- A listing is a view whose keys or values do not follow from the written row alone, as with a join.
+-- Its items are stored in an entry table, and each entry belongs to one root: a row of the view's own
+-- table. Triggers append to listing_change, and a round recomputes the affected roots in the
+-- transaction of its batch. See listing-template.sql and model/listings.pml.
+--
+--   current     -> catching_up  a round cannot apply the changes, or invalidates the view
+--   catching_up -> ready        few changes remain
+--   ready       -> current      a round has applied all of them; or else back to catching_up
+--   catching_up -> clearing -> scanning -> catching_up    a rebuild, after unrecorded changes
+--
+-- Only a current listing is served. A round that enters or leaves that state invalidates every key.
+
+-- Returns the changes that are visible now and were not in previous_snapshot.
+CREATE OR REPLACE FUNCTION fencecache.list_listing_changes(prefix text, previous_snapshot pg_snapshot)
+RETURNS SETOF tid LANGUAGE sql STABLE AS $$
+  SELECT ctid FROM fencecache.listing_change
+   WHERE key_prefix = prefix AND transaction_id = ANY (ARRAY(
+           SELECT id FROM pg_snapshot_xip(previous_snapshot) id
+            WHERE pg_visible_in_snapshot(id, pg_current_snapshot())))
+  UNION ALL
+  SELECT ctid FROM fencecache.listing_change
+   WHERE key_prefix = prefix AND transaction_id >= pg_snapshot_xmax(previous_snapshot)
+$$;
+
+CREATE OR REPLACE FUNCTION fencecache.is_due(listing fencecache.listing) RETURNS boolean LANGUAGE sql AS $$
+  SELECT listing.state = 'ready' OR (listing.state = 'current' AND coalesce(
+    clock_timestamp() < listing.stable_from OR clock_timestamp() >= listing.stable_until, false))
+$$;
+
+-- Whether a round is needed although nothing has committed.
+CREATE OR REPLACE FUNCTION fencecache.has_due_listing() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM fencecache.listing l WHERE fencecache.is_due(l));
+END $$;
+
+CREATE OR REPLACE FUNCTION fencecache.has_rebuild_request(prefix text) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM fencecache.listing_change WHERE key_prefix = prefix AND transaction_id = '0')
+$$;
+
+-- An insert waits for no step that holds the listing's row.
+CREATE OR REPLACE FUNCTION fencecache.request_rebuild(prefix text) RETURNS void LANGUAGE sql AS $$
+  INSERT INTO fencecache.listing_change VALUES ('0', 0, prefix, '');
+  UPDATE fencecache.listing SET state = 'catching_up' WHERE key_prefix = prefix AND state IN ('ready', 'current');
+$$;
+
+-- Ends a refresh that the row limit does not bound, as after an index was dropped.
+CREATE OR REPLACE FUNCTION fencecache.check_deadline(deadline timestamptz) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  IF clock_timestamp() > deadline THEN
+    RAISE program_limit_exceeded USING MESSAGE = 'its update exceeded the timeout of a round';
+  END IF;
+  RETURN true;
+END $$;
+
+-- Runs one step of the listing's state, and stores the next state.
+CREATE OR REPLACE FUNCTION fencecache.refresh_listing(
+  listing fencecache.listing, previous_snapshot pg_snapshot, max_row_count integer)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  setting_name CONSTANT text := 'fencecache.' || listing.refresh_function;
+  planned_id CONSTANT text := (
+    SELECT fingerprint_id FROM fencecache.cached_table WHERE key_prefix = listing.key_prefix);
+  refreshed fencecache.listing;
+BEGIN
+  -- A plan holds the ids of enum labels, and no change to an enum invalidates it.
+  IF current_setting(setting_name, true) IS DISTINCT FROM planned_id THEN
+    DISCARD PLANS;
+    PERFORM set_config(setting_name, planned_id, false);
+  END IF;
+  EXECUTE format('SELECT * FROM fencecache.%I($1, $2, $3)', listing.refresh_function)
+    INTO refreshed USING listing, previous_snapshot, max_row_count;
+  -- The step holds its tables' locks, so a migration that it has seen cannot have been undone.
+  IF NOT EXISTS (SELECT FROM fencecache.cached_table t WHERE key_prefix = listing.key_prefix
+                    AND fingerprint_id::text = planned_id AND fencecache.is_tracked(t)) THEN
+    RAISE object_in_use USING MESSAGE = 'one of its tables is being altered';
+  END IF;
+  UPDATE fencecache.listing l
+     SET (state, root_cursor, problem, stable_from, stable_until) =
+         (refreshed.state, refreshed.root_cursor, NULL, refreshed.stable_from, refreshed.stable_until)
+   WHERE key_prefix = listing.key_prefix AND (l IS DISTINCT FROM refreshed OR problem IS NOT NULL);
+END $$;
+
+-- Returns the snapshot with this transaction as committed, so that its outbox rows are in the batch.
+CREATE OR REPLACE FUNCTION fencecache.include_own_writes(snapshot pg_snapshot) RETURNS pg_snapshot
+LANGUAGE sql AS $$
+  SELECT CASE WHEN own_id < end_id THEN snapshot ELSE concat(
+           pg_snapshot_xmin(snapshot), ':', own_id + 1, ':', array_to_string(ARRAY(
+             SELECT pg_snapshot_xip(snapshot)::text::bigint
+             UNION ALL SELECT generate_series(end_id, own_id - 1) ORDER BY 1), ','))::pg_snapshot END
+    FROM (SELECT pg_current_xact_id()::text::bigint, pg_snapshot_xmax(snapshot)::text::bigint) ids (own_id, end_id)
+$$;
+
+-- Returns the batch appended with the invalidations of the listings. Afterwards each current listing
+-- reflects one snapshot that includes appended.snapshot. The caller holds the log's lock.
+CREATE OR REPLACE FUNCTION fencecache.maintain_listings(
+  INOUT appended fencecache.batch, previous_snapshot pg_snapshot) LANGUAGE plpgsql AS $$
+DECLARE
+  max_row_count CONSTANT integer := 4000;
+  listing fencecache.listing;
+  cause text;
+BEGIN
+  FOR listing IN SELECT * FROM fencecache.listing l
+                  WHERE appended.is_every_key OR key_prefix = ANY (appended.changed_prefixes) OR fencecache.is_due(l)
+                     OR (state = 'current' AND EXISTS (
+                           SELECT FROM fencecache.list_listing_changes(key_prefix, previous_snapshot) OFFSET 0))
+  LOOP
+    IF appended.is_every_key OR listing.key_prefix = ANY (appended.changed_prefixes)
+       OR (listing.state = 'ready' AND fencecache.has_rebuild_request(listing.key_prefix)) THEN
+      PERFORM fencecache.request_rebuild(listing.key_prefix);
+      CONTINUE;
+    END IF;
+    BEGIN
+      PERFORM fencecache.refresh_listing(
+        listing, CASE listing.state WHEN 'current' THEN previous_snapshot ELSE '1:1:' END, max_row_count);
+      appended.snapshot := fencecache.include_own_writes(appended.snapshot);
+      -- A failover that loses this round must also lose the values that are read after it.
+      cause := CASE listing.state WHEN 'ready' THEN 'the view is up to date again' END;
+    EXCEPTION WHEN OTHERS THEN
+      UPDATE fencecache.listing l SET state = 'catching_up' WHERE key_prefix = listing.key_prefix;
+      cause := CASE listing.state WHEN 'current' THEN 'the view is behind: ' || SQLERRM END;
+    END;
+    IF cause IS NOT NULL THEN
+      UPDATE fencecache.cached_table t
+         SET version_offset = fencecache.compute_version(t, nextval('fencecache.write_number')),
+             fork_numbers = '{}', fork_offsets = '{}'
+       WHERE key_prefix = listing.key_prefix;
+      appended.changed_prefixes := appended.changed_prefixes || listing.key_prefix;
+      appended.causes := appended.causes || cause;
+    END IF;
+  END LOOP;
+END $$;
+
+-- Runs one step of a listing that is behind, without the log's lock. Returns whether it did.
+CREATE OR REPLACE FUNCTION fencecache.advance_listing(prefix text, max_row_count integer) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  listing fencecache.listing;
+BEGIN
+  SELECT * INTO listing FROM fencecache.listing l
+   WHERE key_prefix = prefix AND state NOT IN ('ready', 'current') FOR UPDATE SKIP LOCKED;
+  IF NOT FOUND THEN
+    RETURN false;
+  ELSIF fencecache.has_rebuild_request(prefix) THEN
+    listing.state := 'clearing';
+    listing.root_cursor := NULL;
+  END IF;
+  PERFORM fencecache.refresh_listing(listing, '1:1:', max_row_count);
+  RETURN true;
+END $$;
+
+-- Deletes a chunk of a listing's changes, and returns whether more remain.
+CREATE OR REPLACE FUNCTION fencecache.discard_listing_changes(prefix text, chunk_size integer) RETURNS boolean
+LANGUAGE sql AS $$
+  WITH deleted AS (
+    DELETE FROM fencecache.listing_change WHERE ctid = ANY (ARRAY(
+      SELECT ctid FROM fencecache.listing_change WHERE key_prefix = prefix LIMIT chunk_size)) RETURNING true)
+  SELECT count(*) = chunk_size FROM deleted
+$$;
+
+-- Stores why a step failed. A rebuild replaces the changes if they would otherwise fill the disk.
+CREATE OR REPLACE FUNCTION fencecache.record_listing_problem(prefix text, message text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM FROM fencecache.listing
+    WHERE key_prefix = prefix AND state NOT IN ('ready', 'current') FOR UPDATE SKIP LOCKED;
+  IF FOUND THEN
+    UPDATE fencecache.listing SET problem = message WHERE key_prefix = prefix AND problem IS DISTINCT FROM message;
+    IF pg_relation_size('fencecache.listing_change') > fencecache.get_max_outbox_bytes() THEN
+      PERFORM fencecache.discard_listing_changes(prefix, 100000), fencecache.request_rebuild(prefix);
+    END IF;
+  END IF;
+END $$;
+
+-- Returns why a listing is not served, or NULL.
+CREATE OR REPLACE FUNCTION fencecache.describe_listing_delay(listing fencecache.listing) RETURNS text
+LANGUAGE sql IMMUTABLE AS $$
+  SELECT CASE WHEN listing.state IN ('clearing', 'scanning') THEN 'is being built'
+              WHEN listing.state <> 'current' THEN 'is catching up with its tables' END
+         || coalesce(': ' || listing.problem, '')
+$$;
+
+-- action is the argument of guard_table.
+CREATE OR REPLACE FUNCTION fencecache.guard_listing_table(table_id regclass, events text, action text)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE format('CREATE OR REPLACE TRIGGER guard %2$s ON %1$s EXECUTE FUNCTION fencecache.guard_table(%3$L);
+                  ALTER TABLE %1$s ENABLE ALWAYS TRIGGER guard, SET LOGGED, DISABLE ROW LEVEL SECURITY',
+                 table_id, events, action);
+END $$;
+
+SELECT fencecache.guard_listing_table('fencecache.listing', 'BEFORE UPDATE OR DELETE OR TRUNCATE', 'refuse'),
+       fencecache.guard_listing_table('fencecache.listing_change', 'AFTER UPDATE OR DELETE OR TRUNCATE', 'record'),
+       fencecache.guard_listing_table('fencecache.listing_count', 'AFTER UPDATE OR DELETE OR TRUNCATE', 'record');
