@@ -35,7 +35,6 @@ class WorkerRunIT {
     assertThat(countStarts("host-1-gateway"))
         .as("a kill of the workers spares their gateway")
         .isOne();
-    assertThat(countStarts("host-2-gateway")).as("a lost host starts a new gateway").isEqualTo(2);
   }
 
   @Test

@@ -70,6 +70,12 @@ final class ReadChecker {
           ? reportUncommitted(read, answer)
           : checkCommit(read, answer, historyIndex, commits, absence);
     }
+    if (answer.version() == LogRecord.UNREPORTED_VERSION
+        && row.hasUnorderedAttempt(answer.valueHash(), latestScheduledMicros)) {
+      // Neither a receipt nor an answer has shown the version of this write.
+      findings.unorderedReadCount.increment();
+      return ReadCheckResult.CURRENT;
+    }
     WriteRecord commit = row.findCommitOfValue(answer.valueHash(), historyIndex, answer.version());
     if (commit == null || commit.scheduledMicros > latestScheduledMicros) {
       return reportUncommitted(read, answer);

@@ -185,6 +185,15 @@ final class RowHistory {
     return null;
   }
 
+  /**
+   * Returns whether a write of {@code valueHash}, sent by {@code timeMicros}, has no known order.
+   */
+  boolean hasUnorderedAttempt(long valueHash, long timeMicros) {
+    return findAttempts(valueHash).stream()
+        .anyMatch(
+            write -> write.index == WriteRecord.UNORDERED && write.scheduledMicros <= timeMicros);
+  }
+
   /** Attributes each such answer to the write with its version, or else to the latest possible. */
   private void attributeAmbiguousAnswers(CheckSettings settings) {
     if (ambiguousAnswerTimes == null) {

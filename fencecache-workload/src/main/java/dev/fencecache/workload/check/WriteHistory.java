@@ -154,7 +154,9 @@ final class WriteHistory {
           throw new IllegalStateException(
               "the logs do not belong to this workload: it does not schedule " + operation);
         }
-      } else if (history != null && row.valueHash() >= 0) {
+      } else if (history != null
+          && row.valueHash() >= 0
+          && row.version() != LogRecord.UNREPORTED_VERSION) {
         history.recordAnswer(
             row.valueHash(),
             findHistoryIndex(row.historyId()),

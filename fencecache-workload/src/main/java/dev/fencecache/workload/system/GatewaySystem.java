@@ -5,6 +5,7 @@ import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.workload.format.Fault;
 import dev.fencecache.workload.format.InvalidWorkloadException;
+import dev.fencecache.workload.format.TrafficStream;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.generator.SystemClient;
 import dev.fencecache.workload.worker.BlockingSocket;
@@ -16,10 +17,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** fencecache behind a gateway on each host. The runner starts the gateways before the clients. */
 public final class GatewaySystem implements SystemUnderTest {
   private static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(3);
+  private static final int MIN_IDENTIFIABLE_VALUE_BYTES = 8;
 
   private final FenceCacheSystem cluster = new FenceCacheSystem();
   private final ClientInterface clientInterface;
@@ -38,6 +42,21 @@ public final class GatewaySystem implements SystemUnderTest {
     if (clientInterface == ClientInterface.RESP && workload.hasFault(Fault.Kind.PROMOTE)) {
       throw new InvalidWorkloadException(
           "a fault of type promote needs --interface java or http: the reply to GET does not name its history");
+    }
+    boolean hasShortValues =
+        Stream.concat(
+                Stream.of(workload.keyspace().valueSize()),
+                workload.listStreams().stream()
+                    .map(TrafficStream::writes)
+                    .filter(Objects::nonNull)
+                    .map(TrafficStream.WriteOptions::valueSize))
+            .anyMatch(sizes -> sizes != null && sizes.findValue(0) < MIN_IDENTIFIABLE_VALUE_BYTES);
+    if (clientInterface == ClientInterface.RESP
+        && !workload.keyspace().catalog()
+        && hasShortValues) {
+      throw new InvalidWorkloadException(
+          "value_size_bytes below %d needs --interface java or http: the reply to GET does not name its version"
+              .formatted(MIN_IDENTIFIABLE_VALUE_BYTES));
     }
   }
 
