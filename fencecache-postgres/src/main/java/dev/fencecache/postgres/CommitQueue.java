@@ -2,7 +2,6 @@ package dev.fencecache.postgres;
 
 import dev.fencecache.core.data.CommitRefusals;
 import dev.fencecache.core.data.ErrorCode;
-import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.CommitStatement.Outcome;
@@ -11,6 +10,7 @@ import dev.fencecache.postgres.CommitStatement.Result;
 import dev.fencecache.postgres.jdbc.IsolationLevel;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
+import dev.fencecache.postgres.schema.TableCatalog;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -47,7 +47,10 @@ final class CommitQueue {
   /** After this time a group finds out again whether a table's commits must run alone. */
   private static final Duration EXCLUSIVE_PREFIX_LIFETIME = Duration.ofSeconds(10);
 
-  /** Each group costs a WAL flush on every instance and a round, whatever its size. */
+  /** So few commits cost less apart, with their plans, than in a group. */
+  private static final int MAX_UNGROUPED_COMMIT_COUNT = 4;
+
+  /** Applies while a group runs. Each costs a WAL flush on every instance and a round. */
   private static final Duration MIN_GROUP_INTERVAL = Duration.ofMillis(8);
 
   /**
@@ -80,6 +83,7 @@ final class CommitQueue {
     final long byteCount;
     long queuedAtNanos;
     boolean isRunning;
+    boolean hasFailedAlone;
     boolean mustRunAlone;
     boolean wasBlocked;
     int conflictCount;
@@ -102,6 +106,7 @@ final class CommitQueue {
   private final SqlExecutor executor;
   private final CatalogCache catalogCache;
   private final Duration requestRetention;
+  private final PlannedCommit plannedCommit;
 
   /** In the order of arrival. */
   private final Set<Entry> entries = new LinkedHashSet<>();
@@ -114,6 +119,7 @@ final class CommitQueue {
   private long queuedBytes;
   private long groupStartNanos;
   private boolean isGroupStartScheduled;
+  private boolean isGroupStartQueued;
   private boolean isSingleStartScheduled;
 
   CommitQueue(
@@ -125,6 +131,7 @@ final class CommitQueue {
     this.executor = executor;
     this.catalogCache = catalogCache;
     this.requestRetention = requestRetention;
+    this.plannedCommit = new PlannedCommit(context.getClock());
     this.groupStartNanos = context.getClock().readNanos();
   }
 
@@ -226,7 +233,7 @@ final class CommitQueue {
     }
     long nowNanos = context.getClock().readNanos();
     refuseOverdueCommits(nowNanos);
-    var earlierKeys = new HashSet<Key>();
+    var earlierKeys = new HashSet<Object>();
     for (Entry entry : entries) {
       Pool pool = countFreeConnections(Pool.WAITING) > 0 ? Pool.WAITING : Pool.NON_WAITING;
       if (countFreeConnections(pool) == 0) {
@@ -234,31 +241,51 @@ final class CommitQueue {
       }
       if (isSerial()
           && !entry.mustRunAlone
-          && Collections.disjoint(earlierKeys, entry.commit.getKeys())) {
+          && Collections.disjoint(earlierKeys, entry.commit.getDependencies())) {
         // The next attempt is the group of this older commit.
         return;
       }
       if (entry.mustRunAlone
           && !entry.isRunning
           && (pool == Pool.WAITING || nowNanos - entry.backoffEndNanos >= 0)
-          && Collections.disjoint(earlierKeys, entry.commit.getKeys())) {
+          && Collections.disjoint(earlierKeys, entry.commit.getDependencies())) {
         startAttempt(List.of(entry), pool);
       }
-      earlierKeys.addAll(entry.commit.getKeys());
+      earlierKeys.addAll(entry.commit.getDependencies());
     }
   }
 
   private void scheduleGroupStart() {
-    if (!isGroupStartScheduled && !entries.isEmpty()) {
+    if (entries.isEmpty()) {
+      return;
+    }
+    if (isLightlyLoaded() || attemptCounts.getOrDefault(Pool.GROUP, 0) == 0) {
+      if (!isGroupStartQueued) {
+        isGroupStartQueued = true;
+        context.execute(
+            () -> {
+              isGroupStartQueued = false;
+              startGroups();
+            });
+      }
+    } else if (!isGroupStartScheduled) {
       isGroupStartScheduled = true;
       long delayNanos =
           groupStartNanos + MIN_GROUP_INTERVAL.toNanos() - context.getClock().readNanos();
-      context.schedule(Math.max(0, delayNanos), this::startGroups);
+      context.schedule(
+          Math.max(0, delayNanos),
+          () -> {
+            isGroupStartScheduled = false;
+            startGroups();
+          });
     }
   }
 
+  private boolean isLightlyLoaded() {
+    return entries.size() <= MAX_UNGROUPED_COMMIT_COUNT;
+  }
+
   private void startGroups() {
-    isGroupStartScheduled = false;
     if (entries.stream().allMatch(entry -> entry.mustRunAlone || entry.isRunning)) {
       return;
     }
@@ -272,16 +299,21 @@ final class CommitQueue {
     groupStartNanos = nowNanos;
     var planner = new GroupPlanner<Entry>(newGroupCount, MAX_GROUP_ROW_COUNT);
     readyEntries.forEach(
-        entry -> planner.tryAddCommit(entry, entry.commit.getKeys(), entry.byteCount));
+        entry ->
+            planner.tryAddCommit(
+                entry,
+                entry.commit.getDependencies(),
+                entry.commit.getKeys().size(),
+                entry.byteCount));
     planner.listGroups().forEach(group -> startAttempt(group, Pool.GROUP));
   }
 
   /** Returns the commits that can join a group, as can all earlier commits of their keys. */
   private List<Entry> listGroupableEntries() {
     var groupableEntries = new ArrayList<Entry>();
-    var blockedKeys = new HashSet<Key>();
+    var blockedKeys = new HashSet<Object>();
     for (Entry entry : entries) {
-      List<Key> keys = entry.commit.getKeys();
+      List<Object> keys = entry.commit.getDependencies();
       if (entry.isRunning || entry.mustRunAlone || !Collections.disjoint(blockedKeys, keys)) {
         blockedKeys.addAll(keys);
       } else {
@@ -299,28 +331,46 @@ final class CommitQueue {
       maxWaitNanos = Math.max(maxWaitNanos, nowNanos - entry.queuedAtNanos);
     }
     long targetCount =
-        Math.max(
-            Math.ceilDiv(readyRowCount, TARGET_GROUP_ROW_COUNT),
-            Math.ceilDiv(maxWaitNanos, QUEUE_TIME_PER_GROUP.toNanos()));
+        isLightlyLoaded()
+            ? readyEntries.size()
+            : Math.max(
+                Math.ceilDiv(readyRowCount, TARGET_GROUP_ROW_COUNT),
+                Math.ceilDiv(maxWaitNanos, QUEUE_TIME_PER_GROUP.toNanos()));
     return Math.clamp(targetCount, 0, countFreeConnections(Pool.GROUP));
   }
 
   private void startAttempt(List<Entry> group, Pool pool) {
     attemptCounts.merge(pool, 1, Integer::sum);
+    boolean mayUsePlan = group.size() == 1 && !group.getFirst().hasFailedAlone;
     group.forEach(entry -> entry.isRunning = true);
     List<Request> requests = group.stream().map(entry -> entry.commit.startAttempt()).toList();
     boolean isRetry = group.getFirst().commit.hasFailedAttempt();
     boolean wasBlocked = group.getFirst().wasBlocked;
     executor.submitTask(
         CommitFailure.classifyFailures(
-            connection ->
-                CommitStatement.applyTransactions(
-                    connection,
-                    isRetry ? catalogCache.reloadCatalog(connection) : catalogCache.getCatalog(),
-                    requests,
-                    pool.lockTimeout.toMillis(),
-                    requestRetention,
-                    wasBlocked)),
+            connection -> {
+              TableCatalog catalog =
+                  isRetry ? catalogCache.reloadCatalog(connection) : catalogCache.getCatalog();
+              long lockTimeoutMillis = pool.lockTimeout.toMillis();
+              Result result =
+                  mayUsePlan
+                      ? plannedCommit.tryApplyTransaction(
+                          connection,
+                          catalog,
+                          requests.getFirst(),
+                          lockTimeoutMillis,
+                          requestRetention)
+                      : null;
+              return result != null
+                  ? List.of(result)
+                  : CommitStatement.applyTransactions(
+                      connection,
+                      catalog,
+                      requests,
+                      lockTimeoutMillis,
+                      requestRetention,
+                      wasBlocked);
+            }),
         results -> {
           finishAttempt(pool, "succeeded");
           for (int index = 0; index < group.size(); index++) {
@@ -329,6 +379,7 @@ final class CommitQueue {
         },
         exception -> {
           finishAttempt(pool, "failed");
+          group.getFirst().hasFailedAlone |= group.size() == 1;
           group.forEach(entry -> handleFailure(entry, pool, exception));
         });
   }

@@ -6,25 +6,17 @@ import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.TransactionRequest;
-import dev.fencecache.core.data.Write;
 import dev.fencecache.postgres.jdbc.IsolationLevel;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.AffectedViews;
 import dev.fencecache.postgres.schema.CachedTable;
 import dev.fencecache.postgres.schema.TableCatalog;
-import dev.fencecache.postgres.schema.TableCatalog.RowAddress;
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.sql.Connection;
-import java.sql.SQLDataException;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -49,6 +41,7 @@ final class CommitStatement {
     FORGOTTEN_ID,
     EXPIRED,
     SUPERSEDED,
+    MISSING_PREDECESSOR,
     NOT_SHAREABLE
   }
 
@@ -93,6 +86,13 @@ final class CommitStatement {
           : RequestId.NO_TIME;
     }
 
+    RequestId getPredecessorId() {
+      CommitAttempt attempt = transaction.attempt();
+      return attempt == null || attempt.predecessorId() == null
+          ? NO_PREDECESSOR_ID
+          : attempt.predecessorId();
+    }
+
     Permit getPermit() {
       return Objects.requireNonNullElse(transaction.findPermit(), NO_PERMIT);
     }
@@ -116,25 +116,12 @@ final class CommitStatement {
       @Nullable String detail,
       long historyId) {}
 
-  /**
-   * A {@code fencecache.api_write}.
-   *
-   * @param stage a condition or a permit on a key that the group has written needs a later stage
-   * @param step orders the writes of one key. Neither is used if the order of all writes matters
-   */
-  private record PlannedWrite(
-      int stage,
-      int transactionIndex,
-      Request request,
-      byte[] digest,
-      int step,
-      RowAddress address,
-      Write write) {
-    String formatRequestId() {
-      return request.transaction.requestId().toUuid().toString();
-    }
+  /** Converts the result sets of a transaction, before it commits. */
+  interface Decoder {
+    List<Result> decode(List<List<Row>> resultSets);
   }
 
+  private static final RequestId NO_PREDECESSOR_ID = new RequestId(0, 0);
   private static final Permit NO_PERMIT = new Permit(0, -1);
 
   /**
@@ -144,27 +131,18 @@ final class CommitStatement {
   private static final String SQL =
       """
       SELECT set_config('lock_timeout', ?, true), set_config('fencecache.was_blocked', ?, true),
-             set_config('fencecache.offset_sum', sum(version_offset)::text, true),
+             set_config('fencecache.offset_sum', coalesce(sum(version_offset), 0)::text, true),
              set_config('fencecache.synchronous_commit', current_setting('synchronous_commit'), true)
-        FROM fencecache.cached_table;
-      SELECT * FROM fencecache.apply_transactions(ARRAY(
-        SELECT ROW(w.*)::fencecache.api_write
-          FROM unnest(?::integer[], ?::uuid[], ?::bytea[], ?::integer[], ?::text[], ?::text[],
-                      ?::bytea[], ?::bigint[], ?::integer[], ?::interval[], ?::bigint[],
-                      ?::bigint[], ?::bigint[], ?::bigint[], ?::text[], ?::bigint[],
-                      ?::bigint[], ?::bigint[], ?::text[]) w))
-       ORDER BY index;
+        FROM fencecache.cached_table WHERE key_prefix = ANY (?::text[]);
+      SELECT * FROM fencecache.apply_transactions(%s) ORDER BY index;
       SELECT fencecache.require_current_tables(?::uuid, ?::text[]),
-             set_config('client_min_messages', 'warning', true),
-             set_config('synchronous_commit',
-                        CASE WHEN ?::boolean THEN 'local'
-                             WHEN current_setting('fencecache.synchronous_commit') = 'remote_apply'
-                               THEN 'remote_apply' ELSE 'on' END, true);
+             fencecache.set_commit_durability(CASE WHEN ?::boolean THEN 'local' END);
       SELECT ARRAY(SELECT key FROM fencecache.outbox
                     WHERE transaction_id = pg_current_xact_id_if_assigned() LIMIT ?) AS keys,
              concat(current_setting('fencecache.table_markers', true)) AS table_markers,
              fencecache.has_unrecorded_keys(), (SELECT id FROM fencecache.history) AS history_id
-      """;
+      """
+          .formatted(ApiWrite.ARRAY_SQL);
 
   /** A user's trigger can have deferred another one until COMMIT. */
   private static final String END_SQL = "; SELECT fencecache.use_role_settings()";
@@ -213,73 +191,89 @@ final class CommitStatement {
         < requests.size()) {
       throw new SQLTransactionRollbackException("a request id occurs twice in the group", "40001");
     }
-    List<PlannedWrite> writes = planWrites(catalog, requests);
+    List<ApiWrite> writes = ApiWrite.listWrites(catalog, requests, requestRetention);
     String[] keyPrefixes =
-        writes.stream().map(planned -> planned.address.table().keyPrefix()).toArray(String[]::new);
-    String sql =
-        createSql(connection, catalog.defaultIsolation(), writes, lockTimeoutMillis, wasBlocked);
-    boolean hasDeadline = requests.stream().anyMatch(request -> request.deadlineCheck != null);
-    List<List<Row>> results =
-        Sql.runReplicatedStatements(
-            connection,
-            hasDeadline ? sql.substring(0, sql.lastIndexOf("COMMIT")) + IDLE_TIMEOUT_SQL : sql,
-            Long.toString(lockTimeoutMillis),
-            Boolean.toString(wasBlocked),
-            writes.stream().mapToInt(PlannedWrite::transactionIndex).toArray(),
-            writes.stream().map(PlannedWrite::formatRequestId).toArray(String[]::new),
-            writes.stream().map(PlannedWrite::digest).toArray(byte[][]::new),
-            writes.stream().mapToInt(PlannedWrite::step).toArray(),
-            keyPrefixes,
-            writes.stream().map(planned -> planned.address.primaryKey()).toArray(String[]::new),
-            writes.stream().map(planned -> planned.write.value()).toArray(byte[][]::new),
-            writes.stream().mapToLong(planned -> planned.write.expectedVersion()).toArray(),
-            writes.stream().mapToInt(PlannedWrite::stage).toArray(),
-            writes.stream().map(_ -> requestRetention.toString()).toArray(String[]::new),
-            writes.stream().mapToLong(planned -> planned.request.getRepeatedSecond()).toArray(),
-            writes.stream().mapToLong(planned -> planned.request.startPosition).toArray(),
-            writes.stream().mapToLong(planned -> planned.request.getWriterId()).toArray(),
-            writes.stream().mapToLong(planned -> planned.request.getEpoch()).toArray(),
-            writes.stream().map(planned -> planned.request.rejection).toArray(String[]::new),
-            writes.stream().mapToLong(planned -> planned.request.getMaxEpoch()).toArray(),
-            writes.stream().mapToLong(planned -> planned.request.getPermit().historyId()).toArray(),
-            writes.stream().mapToLong(planned -> planned.request.getPermit().number()).toArray(),
-            writes.stream()
-                .map(planned -> Objects.toString(planned.request.refusal, null))
-                .toArray(String[]::new),
-            catalog.definitionId(),
-            Arrays.stream(keyPrefixes).distinct().toArray(String[]::new),
-            writes.stream()
-                .allMatch(
-                    planned ->
-                        CachedTable.RESERVED.equals(catalog.findDefinition(planned.write.key()))),
-            writes.size() + Receipt.MAX_INDIRECT_KEY_COUNT + 1);
-    List<PlannedWrite> appliedWrites =
+        writes.stream().map(ApiWrite::getKeyPrefix).distinct().toArray(String[]::new);
+    var parameters = new ArrayList<@Nullable Object>();
+    parameters.add(Long.toString(lockTimeoutMillis));
+    parameters.add(Boolean.toString(wasBlocked));
+    parameters.add(keyPrefixes);
+    parameters.addAll(ApiWrite.listArrayParameters(writes));
+    parameters.add(catalog.definitionId());
+    parameters.add(keyPrefixes);
+    parameters.add(
         writes.stream()
-            .filter(
-                planned ->
-                    decodeOutcome(results.get(2).get(planned.transactionIndex)) == Outcome.APPLIED)
-            .toList();
+            .allMatch(
+                write -> CachedTable.RESERVED.equals(catalog.findDefinition(write.write().key()))));
+    parameters.add(writes.size() + Receipt.MAX_INDIRECT_KEY_COUNT + 1);
+    return runTransaction(
+        connection,
+        createSql(connection, catalog.defaultIsolation(), writes, lockTimeoutMillis, wasBlocked),
+        parameters,
+        writes,
+        resultSets -> decodeResults(catalog, writes, resultSets.get(2), resultSets.get(4)));
+  }
+
+  /** Runs {@code sql}, which ends with COMMIT, unless an applied write passes its deadline. */
+  static List<Result> runTransaction(
+      Connection connection,
+      String sql,
+      List<@Nullable Object> parameters,
+      List<ApiWrite> writes,
+      Decoder decoder)
+      throws SQLException {
+    boolean hasDeadline = writes.stream().anyMatch(write -> write.request().deadlineCheck != null);
+    List<Result> results =
+        decoder.decode(
+            Sql.runReplicatedStatements(
+                connection,
+                hasDeadline ? sql.substring(0, sql.lastIndexOf("COMMIT")) + IDLE_TIMEOUT_SQL : sql,
+                parameters.toArray()));
     if (hasDeadline) {
-      commitBeforeDeadlines(connection, appliedWrites);
+      commitBeforeDeadlines(
+          connection, listAppliedWrites(writes, results.stream().map(Result::outcome).toList()));
     }
-    Row recorded = results.get(4).getFirst();
+    return results;
+  }
+
+  /**
+   * Returns a result per row of {@code outcomeRows}.
+   *
+   * @param recordedRows has one row about the whole database transaction, unless there is no
+   *     outcome
+   */
+  static List<Result> decodeResults(
+      TableCatalog catalog, List<ApiWrite> writes, List<Row> outcomeRows, List<Row> recordedRows) {
+    if (outcomeRows.isEmpty()) {
+      return List.of();
+    }
+    Row recorded = recordedRows.getFirst();
+    List<Outcome> outcomes = outcomeRows.stream().map(CommitStatement::decodeOutcome).toList();
     long[] indirectKeyHashes =
         recorded.isTrue("has_unrecorded_keys")
             ? null
-            : hashIndirectKeys(catalog, appliedWrites, recorded);
-    return results.get(2).stream()
+            : hashIndirectKeys(catalog, listAppliedWrites(writes, outcomes), recorded);
+    return outcomeRows.stream()
         .map(row -> decodeResult(row, indirectKeyHashes, recorded.getLong("history_id")))
         .toList();
+  }
+
+  private static List<ApiWrite> listAppliedWrites(List<ApiWrite> writes, List<Outcome> outcomes) {
+    return outcomes.isEmpty()
+        ? List.of()
+        : writes.stream()
+            .filter(write -> outcomes.get(write.transactionIndex()) == Outcome.APPLIED)
+            .toList();
   }
 
   /**
    * The writes hold their locks by now. If no deadline has passed, whatever a caller writes after
    * its timeout therefore waits for this transaction, however long COMMIT takes.
    */
-  private static void commitBeforeDeadlines(Connection connection, List<PlannedWrite> appliedWrites)
+  private static void commitBeforeDeadlines(Connection connection, List<ApiWrite> appliedWrites)
       throws SQLException {
-    for (PlannedWrite planned : appliedWrites) {
-      BooleanSupplier deadlineCheck = planned.request.deadlineCheck;
+    for (ApiWrite write : appliedWrites) {
+      BooleanSupplier deadlineCheck = write.request().deadlineCheck;
       if (deadlineCheck != null && !deadlineCheck.getAsBoolean()) {
         Sql.runStatements(connection, "ROLLBACK");
         throw new SQLTransactionRollbackException(
@@ -296,7 +290,7 @@ final class CommitStatement {
   private static String createSql(
       Connection connection,
       IsolationLevel isolationLevel,
-      List<PlannedWrite> writes,
+      List<ApiWrite> writes,
       long lockTimeoutMillis,
       boolean wasBlocked)
       throws SQLException {
@@ -305,8 +299,8 @@ final class CommitStatement {
     }
     List<String> tableNames =
         writes.stream()
-            .filter(planned -> planned.request.hasWrites())
-            .map(planned -> planned.address.table().table().toSql())
+            .filter(write -> write.request().hasWrites())
+            .map(write -> write.address().table().table().toSql())
             .distinct()
             .sorted()
             .toList();
@@ -326,11 +320,11 @@ final class CommitStatement {
    * key, or the group would have failed.
    */
   private static long @Nullable [] hashIndirectKeys(
-      TableCatalog catalog, List<PlannedWrite> writes, Row recorded) {
+      TableCatalog catalog, List<ApiWrite> writes, Row recorded) {
     List<String> recordedKeys = recorded.getStrings("keys");
     Set<Key> indirectKeys =
         recordedKeys.stream().map(Key::of).collect(Collectors.toCollection(HashSet::new));
-    writes.forEach(planned -> indirectKeys.remove(planned.write.key()));
+    writes.forEach(write -> indirectKeys.remove(write.write().key()));
     Set<Long> hashes =
         AffectedViews.hashKeys(catalog, recordedKeys, recorded.getString("table_markers"));
     indirectKeys.forEach(key -> hashes.add(key.getHash()));
@@ -338,47 +332,6 @@ final class CommitStatement {
             > Receipt.MAX_INDIRECT_KEY_COUNT
         ? null
         : hashes.stream().mapToLong(Long::longValue).toArray();
-  }
-
-  private static List<PlannedWrite> planWrites(TableCatalog catalog, List<Request> requests)
-      throws SQLException {
-    var plannedWrites = new ArrayList<PlannedWrite>();
-    var lastWritesByKey = new HashMap<Key, PlannedWrite>();
-    for (int index = 0; index < requests.size(); index++) {
-      Request request = requests.get(index);
-      TransactionRequest transaction = request.transaction;
-      int stage = 0;
-      int step = 0;
-      for (Write write : transaction.writes()) {
-        PlannedWrite earlier = lastWritesByKey.get(write.key());
-        if (earlier != null) {
-          boolean isConditional =
-              write.expectedVersion() != Write.ANY_VERSION || transaction.findPermit() != null;
-          stage = Math.max(stage, earlier.stage + (isConditional ? 1 : 0));
-          step = Math.max(step, earlier.step + 1);
-        }
-      }
-      byte[] digest = computeDigest(transaction);
-      for (Write write : transaction.writes()) {
-        RowAddress address = resolveKey(catalog, request, write);
-        var planned = new PlannedWrite(stage, index, request, digest, step, address, write);
-        plannedWrites.add(planned);
-        lastWritesByKey.put(write.key(), planned);
-      }
-    }
-    return plannedWrites;
-  }
-
-  private static RowAddress resolveKey(TableCatalog catalog, Request request, Write write)
-      throws SQLException {
-    RowAddress address = catalog.resolveKey(write.key());
-    if (!request.hasWrites()) {
-      // The key itself can be what is invalid.
-      return new RowAddress(address == null ? CachedTable.RESERVED : address.table(), "");
-    } else if (address == null) {
-      throw new SQLDataException(catalog.describeInvalidKey(write.key()), "22023");
-    }
-    return address;
   }
 
   private static Outcome decodeOutcome(Row row) {
@@ -396,29 +349,5 @@ final class CommitStatement {
         outcome == Outcome.APPLIED ? indirectKeyHashes : null,
         row.findString("detail"),
         historyId);
-  }
-
-  private static byte[] computeDigest(TransactionRequest transaction) {
-    MessageDigest digest;
-    try {
-      digest = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("algorithm=SHA-256 is unavailable", e);
-    }
-    for (Write write : transaction.writes()) {
-      byte[] key = write.key().getBytes();
-      byte[] value = write.value();
-      digest.update(
-          ByteBuffer.allocate(Long.BYTES + 2 * Integer.BYTES)
-              .putLong(write.expectedVersion())
-              .putInt(key.length)
-              .putInt(value == null ? -1 : value.length)
-              .flip());
-      digest.update(key);
-      if (value != null) {
-        digest.update(value);
-      }
-    }
-    return digest.digest();
   }
 }

@@ -1,6 +1,5 @@
 package dev.fencecache.postgres;
 
-import dev.fencecache.core.data.Key;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -28,23 +27,23 @@ final class GroupPlanner<T> {
 
   private final List<Group<T>> groups;
   private final int maxRowCount;
-  private final Set<Key> skippedKeys = new HashSet<>();
-  private final Map<Key, Group<T>> groupsByKey = new HashMap<>();
+  private final Set<Object> skippedKeys = new HashSet<>();
+  private final Map<Object, Group<T>> groupsByKey = new HashMap<>();
 
   GroupPlanner(int groupCount, int maxRowCount) {
     this.groups = Stream.generate(Group<T>::new).limit(groupCount).toList();
     this.maxRowCount = maxRowCount;
   }
 
-  /** Adds {@code commit} unless it must wait for a later group. */
-  void tryAddCommit(T commit, List<Key> keys, long byteCount) {
+  /** Adds {@code commit} unless it must wait for a later group. A key can also be a request id. */
+  void tryAddCommit(T commit, List<Object> keys, int rowCount, long byteCount) {
     Group<T> group = selectGroup(keys);
     if (group == null || group.rowCount >= maxRowCount || group.byteCount >= MAX_GROUP_BYTES) {
       skippedKeys.addAll(keys);
       return;
     }
     group.commits.add(commit);
-    group.rowCount += keys.size();
+    group.rowCount += rowCount;
     group.byteCount += byteCount;
     keys.forEach(key -> groupsByKey.put(key, group));
   }
@@ -53,9 +52,9 @@ final class GroupPlanner<T> {
     return groups.stream().map(group -> group.commits).filter(list -> !list.isEmpty()).toList();
   }
 
-  private @Nullable Group<T> selectGroup(List<Key> keys) {
+  private @Nullable Group<T> selectGroup(List<Object> keys) {
     Group<T> selected = null;
-    for (Key key : keys) {
+    for (Object key : keys) {
       Group<T> owner = groupsByKey.get(key);
       if (skippedKeys.contains(key)
           || (owner != null && selected != null && !owner.equals(selected))) {

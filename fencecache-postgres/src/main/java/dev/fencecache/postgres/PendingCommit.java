@@ -21,6 +21,7 @@ import dev.fencecache.postgres.CommitStatement.Request;
 import dev.fencecache.postgres.CommitStatement.Result;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ final class PendingCommit {
   private final TransactionRequest transaction;
   private final CommitAttempt attempt;
   private final List<Key> keys;
+  private final List<Object> dependencies;
   private final Callback<Receipt> callback;
   private final Sequencer sequencer;
   private final Clock clock;
@@ -69,6 +71,11 @@ final class PendingCommit {
             ? transaction.attempt()
             : new CommitAttempt(0, 0, sequencer.getLog().getHead(), null);
     this.keys = transaction.writes().stream().map(Write::key).toList();
+    this.dependencies = new ArrayList<>(keys);
+    dependencies.add(transaction.requestId());
+    if (attempt.predecessorId() != null) {
+      dependencies.add(attempt.predecessorId());
+    }
     this.callback = callback;
     this.sequencer = sequencer;
     this.clock = clock;
@@ -123,6 +130,11 @@ final class PendingCommit {
     return keys;
   }
 
+  /** Returns its keys and request ids. Commits that share one take effect in order of arrival. */
+  List<Object> getDependencies() {
+    return dependencies;
+  }
+
   long getByteCount() {
     return transaction.writes().stream().mapToLong(Write::getByteCount).sum();
   }
@@ -159,6 +171,7 @@ final class PendingCommit {
       case UNDRAWN_PERMIT -> fail(CommitRefusals.UNDRAWN_PERMIT);
       case FORGOTTEN_ID -> fail(CommitRefusals.FORGOTTEN_ID);
       case EXPIRED -> fail(CommitRefusals.EXPIRED_ATTEMPT);
+      case MISSING_PREDECESSOR -> fail(CommitRefusals.MISSING_PREDECESSOR);
       case SUPERSEDED -> fail(CommitRefusals.SUPERSEDED_ATTEMPT);
       case REUSED_ID -> fail(ErrorCode.INVALID_REQUEST, "request_id was used for other writes");
       case NOT_SHAREABLE -> {}

@@ -194,6 +194,11 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   }
 
   @Override
+  public boolean canOrderCommits() {
+    return true;
+  }
+
+  @Override
   public void drawPermits(int count, Callback<List<Permit>> callback) {
     if (checkPrimary(callback)) {
       permitDrawer.drawPermits(count, callback);

@@ -124,6 +124,13 @@ class CommitDifferentialIT extends PostgresFixture {
     compareWithPlainSql(seed, 1, seed % 2 == 0 ? "serializable" : "repeatable read");
   }
 
+  /** A batch of one write uses its plan, and larger batches are ordered only by predecessors. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void pipelinedWritesHaveEffectOfPlainSql(int seed) throws SQLException {
+    compareWithPlainSql(seed, 0, "read committed");
+  }
+
   private void compareWithPlainSql(int seed, int commonKeyCount, String isolationLevel)
       throws SQLException {
     var random = new SplittableRandom(seed);
@@ -139,15 +146,21 @@ class CommitDifferentialIT extends PostgresFixture {
     TestOrigin origin = startPrimaryOrigin();
     Connection reference = beginTransaction("SELECT");
 
-    for (int batch = 0; batch < BATCH_COUNT; batch++) {
-      var transactions = Stream.generate(() -> generateWrites(random)).limit(BATCH_SIZE).toList();
+    for (int batch = 0; batch < (commonKeyCount == 0 ? 4 : 1) * BATCH_COUNT; batch++) {
+      boolean isPipelined = commonKeyCount == 0;
+      var transactions =
+          Stream.generate(() -> generateWrites(random))
+              .map(writes -> isPipelined ? writes.subList(0, 1) : writes)
+              .limit(isPipelined && batch % 4 > 0 ? 1 : BATCH_SIZE)
+              .toList();
+      var requests =
+          transactions.stream().map(writes -> toTransaction(writes, commonKeyCount)).toList();
       var commits =
-          origin.startCommits(
-              transactions.stream().map(writes -> toTransaction(writes, commonKeyCount)).toList());
-      for (int index = 0; index < BATCH_SIZE; index++) {
+          origin.startCommits(isPipelined ? origin.chainTransactions(requests) : requests);
+      for (int index = 0; index < commits.size(); index++) {
         String outcome = TestOrigin.getOutcome(commits.get(index));
         // On a stalled machine a commit can exceed its queue time, and must then have no effect.
-        if (!outcome.equals("OVERLOADED")) {
+        if (!outcome.equals("OVERLOADED") && !outcome.equals("BEHIND")) {
           assertThat(outcome)
               .as("outcome %s of %s in %s", index, transactions, schema)
               .isEqualTo(applyAsSql(reference, transactions.get(index)));

@@ -4,7 +4,9 @@ import static dev.fencecache.postgres.TestOrigin.createTransaction;
 import static dev.fencecache.postgres.TestOrigin.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.TransactionRequest;
+import dev.fencecache.postgres.jdbc.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -12,6 +14,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order and the progress of commits while others fail or wait for locks. */
 class CommitQueueIT extends PostgresFixture {
@@ -67,6 +71,52 @@ class CommitQueueIT extends PostgresFixture {
     assertThat(TestOrigin.getOutcome(other)).isEqualTo("OVERLOADED");
     assertThat(TestOrigin.getOutcome(repeat)).isEqualTo("INDETERMINATE");
     assertThat(TestOrigin.getOutcome(origin.startCommit(transaction))).isEqualTo("OK");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nextval('ordinal')", "nextval('ordinal') + 0 * txid_current()"})
+  void appliesCommitsAfterTheirPredecessorsWhateverTheirOutcomes(String defaultValue)
+      throws SQLException {
+    runSql("CREATE SEQUENCE ordinal; ALTER TABLE product ALTER stock SET DEFAULT " + defaultValue);
+    List<TransactionRequest> transactions =
+        IntStream.range(10, 20)
+            .mapToObj(
+                id -> createWrite("product:" + id, id == 13 ? "{\"price\":-1}" : "{\"price\":1}"))
+            .map(TestOrigin::createTransaction)
+            .toList();
+
+    // On a stalled machine a commit can exceed its queue time, and is then sent again.
+    TestOrigin.waitUntil(
+        () ->
+            origin.startCommits(origin.chainTransactions(transactions)).stream()
+                .map(TestOrigin::getOutcome)
+                .toList()
+                .getLast()
+                .equals("OK"));
+
+    assertThat(
+            Sql.queryRow(
+                    connection,
+                    "SELECT array_agg(id::bigint ORDER BY stock) AS ids FROM product WHERE id >= 10")
+                .getLongs("ids"))
+        .containsExactly(10, 11, 12, 14, 15, 16, 17, 18, 19);
+  }
+
+  @Test
+  void appliesNoCommitWhosePredecessorHasNoOutcome() {
+    List<Permit> permits = origin.drawPermits(2);
+    List<TransactionRequest> chain =
+        origin.chainTransactions(
+            List.of(
+                new TransactionRequest(new Permit(0, 2), List.of(createWrite("product:1", null))),
+                new TransactionRequest(permits.get(0), List.of(createWrite("product:2", null))),
+                new TransactionRequest(permits.get(1), List.of(createWrite("product:3", "{}")))));
+
+    assertThat(origin.startCommits(chain))
+        .extracting(TestOrigin::getOutcome)
+        .containsExactly("EXPIRED", "BEHIND", "BEHIND");
+    assertThat(TestOrigin.getOutcome(origin.startCommit(chain.get(1)))).isEqualTo("BEHIND");
+    assertThat(queryLong(connection, "SELECT sum(id) FROM product")).isEqualTo(1 + 2);
   }
 
   @Test

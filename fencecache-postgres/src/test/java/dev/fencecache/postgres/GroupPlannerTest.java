@@ -29,7 +29,10 @@ class GroupPlannerTest {
     var planner = new GroupPlanner<String>(2, maxRowCount);
     for (String commit : commits) {
       planner.tryAddCommit(
-          commit, commit.chars().mapToObj(Character::toString).map(Key::of).toList(), 1);
+          commit,
+          commit.chars().mapToObj(Character::toString).<Object>map(Key::of).toList(),
+          commit.length(),
+          1);
     }
     return planner.listGroups();
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.CommitAttempt;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
@@ -23,6 +24,7 @@ import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.Database;
 import dev.fencecache.core.database.DatabaseState;
 import dev.fencecache.core.message.ControlMessage;
+import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.postgres.failover.Problem;
 import dev.fencecache.transport.AccessPolicy;
@@ -110,8 +112,23 @@ final class TestOrigin implements AutoCloseable {
         new RequestId(random.nextLong(), random.nextLong()), List.of(writes));
   }
 
+  /** Makes each transaction the predecessor of the next. */
+  List<TransactionRequest> chainTransactions(List<TransactionRequest> transactions) {
+    LogPosition start = probe();
+    var chain = new ArrayList<TransactionRequest>();
+    for (TransactionRequest transaction : transactions) {
+      RequestId predecessorId = chain.isEmpty() ? null : chain.getLast().requestId();
+      chain.add(transaction.withAttempt(new CommitAttempt(1, 0, start, predecessorId)));
+    }
+    return chain;
+  }
+
   DatabaseState getState() {
     return runtime.call(database::getState);
+  }
+
+  Clock getClock() {
+    return runtime.getClock();
   }
 
   Lineage getLineage() {

@@ -45,12 +45,17 @@ BEGIN
   ALTER TABLE fencecache.deferral_marker ENABLE ALWAYS TRIGGER guard_deferral;
 END $$;
 
+CREATE OR REPLACE FUNCTION fencecache.has_deferrable_triggers() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_trigger WHERE tgconstraint > 0::oid AND tgdeferrable AND NOT tgisinternal
+                    AND tgrelid <> 'fencecache.deferral_marker'::regclass);
+END $$;
+
 -- Must precede the writes whose triggers run_deferred_triggers runs.
 CREATE OR REPLACE FUNCTION fencecache.prepare_deferred_triggers(OUT has_triggers boolean)
 LANGUAGE plpgsql AS $$
 BEGIN
-  has_triggers := EXISTS (SELECT FROM pg_trigger WHERE tgdeferrable AND NOT tgisinternal
-                             AND tgrelid <> 'fencecache.deferral_marker'::regclass);
+  has_triggers := fencecache.has_deferrable_triggers();
   IF has_triggers THEN
     PERFORM fencecache.insert_deferral_marker(true);
   END IF;
@@ -92,6 +97,9 @@ LANGUAGE plpgsql AS $$
 DECLARE
   target record;
   has_ignored_value boolean;
+  primary_keys text[];
+  fields text[];
+  statement text;
 BEGIN
   FOR target IN
     SELECT key_prefix, schema_name, table_name, attname, fencecache.match_key(t) AS key_condition
@@ -101,14 +109,18 @@ BEGIN
        AND attidentity = 'a' AND NOT attisdropped AND attname <> ALL (key_columns)
        AND (column_names IS NULL OR attname = ANY (column_names))
   LOOP
-    EXECUTE format(
-      $sql$WITH w AS MATERIALIZED (
-             SELECT primary_key, btrim(convert_from(value, 'UTF8')::json ->> $3) AS field
-               FROM unnest($1) WHERE key_prefix = $2)
-           SELECT EXISTS (SELECT FROM w WHERE field <> ''
-                             AND field IS DISTINCT FROM (SELECT t.%I::text FROM %I.%I t WHERE %s))$sql$,
-      target.attname, target.schema_name, target.table_name, target.key_condition)
-    INTO has_ignored_value USING writes, target.key_prefix, target.attname::text;
+    SELECT array_agg(primary_key), array_agg(field) INTO primary_keys, fields
+      FROM unnest(writes), btrim(convert_from(CASE WHEN key_prefix = target.key_prefix THEN value END, 'UTF8')::json
+                                 ->> target.attname::text) field
+     WHERE field <> '';
+    statement := format(
+      $sql$SELECT EXISTS (
+             SELECT FROM ROWS FROM (pg_catalog.unnest($1), pg_catalog.unnest($2)) w (primary_key, field)
+              WHERE pg_catalog.texteq(field, (SELECT pg_catalog.concat(t.%I) FROM %I.%I t WHERE %s)) IS NOT TRUE)$sql$,
+      target.attname, target.schema_name, target.table_name, target.key_condition);
+    PERFORM fencecache.use_role_settings();
+    EXECUTE statement INTO has_ignored_value USING primary_keys, fields;
+    PERFORM fencecache.use_own_settings();
     IF has_ignored_value THEN
       RAISE invalid_parameter_value USING MESSAGE = format(
         'column=%I of table=%I is GENERATED ALWAYS AS IDENTITY, so this value would be lost; '
@@ -167,6 +179,7 @@ DECLARE
   cached fencecache.cached_table;
   part record;
   inexact_indexes integer[] := '{}';
+  statement text;
 BEGIN
   FOR part IN
     SELECT key_prefix, w.value IS NOT NULL AND t.value_column IS NULL AS is_json,
@@ -176,15 +189,17 @@ BEGIN
   LOOP
     IF NOT part.is_json THEN
       SELECT * INTO STRICT cached FROM fencecache.cached_table WHERE key_prefix = part.key_prefix;
-      EXECUTE format(
-        'SELECT array_agg(DISTINCT w.transaction_index) FROM %s
-          WHERE CASE WHEN w.key_prefix = $2 THEN w.value IS DISTINCT FROM (
-                  SELECT coalesce(%s, ''''::bytea) FROM %I.%I t%s WHERE %s) END',
-        CASE WHEN prunes_partitions THEN '(SELECT * FROM unnest($1) WHERE primary_key = $3) w'
-             ELSE 'unnest($1) w' END,
+      statement := format(
+        $sql$SELECT pg_catalog.array_agg(w.transaction_index) FROM %s
+              WHERE CASE WHEN pg_catalog.texteq(w.key_prefix, $2) THEN pg_catalog.record_image_ne(ROW(w.value), ROW((
+                      SELECT coalesce(%s, ''::pg_catalog.bytea) FROM %I.%I t%s WHERE %s))) END$sql$,
+        CASE WHEN prunes_partitions THEN '(SELECT * FROM pg_catalog.unnest($1) WHERE pg_catalog.texteq(primary_key, $3)) w'
+             ELSE 'pg_catalog.unnest($1) w' END,
         coalesce('t.' || quote_ident(cached.value_column), 'NULL'), cached.schema_name, cached.table_name,
-        CASE WHEN prunes_partitions THEN ', (SELECT $3) w (primary_key)' END, fencecache.match_key(cached))
-      INTO part.indexes USING writes, cached.key_prefix, part.primary_key;
+        CASE WHEN prunes_partitions THEN ', (SELECT $3) w (primary_key)' END, fencecache.match_key(cached));
+      PERFORM fencecache.use_role_settings();
+      EXECUTE statement INTO part.indexes USING writes, cached.key_prefix, part.primary_key;
+      PERFORM fencecache.use_own_settings();
     END IF;
     inexact_indexes := inexact_indexes || part.indexes;
   END LOOP;
@@ -318,6 +333,10 @@ BEGIN
       skipped_indexes := skipped_indexes || index;
       RETURN NEXT;
     END LOOP;
+    IF NOT is_shared AND skipped_indexes = '{}' AND fencecache.lacks_predecessor(writes) THEN
+      RETURN QUERY VALUES (0, 'MISSING_PREDECESSOR', '{}'::bigint[], '{}'::bigint[], false, NULL);
+      RETURN;
+    END IF;
     IF has_permits THEN
       FOR index, outcome, write_ids, versions, detail IN
         SELECT refused.*, '{}'::bigint[], '{}'::bigint[], NULL
@@ -437,10 +456,23 @@ BEGIN
     has_same_values := index <> ALL (inexact_indexes);
     RETURN NEXT;
   END LOOP;
+  -- Only now does a predecessor in the group have its outcome.
+  IF is_shared AND fencecache.lacks_predecessor(applied_writes || refused_writes) THEN
+    RAISE serialization_failure USING MESSAGE = 'a transaction of the group has a predecessor without an outcome';
+  END IF;
 END $$;
 
+-- Makes COMMIT wait for the synchronous standbys, whatever the role or a trigger has set, unless a lower
+-- level is given. The setting fencecache.synchronous_commit holds the role's.
+CREATE OR REPLACE FUNCTION fencecache.set_commit_durability(lower_level text) RETURNS text LANGUAGE sql AS $$
+  SELECT concat(
+    set_config('client_min_messages', 'warning', true),
+    set_config('synchronous_commit', coalesce(lower_level,
+      CASE current_setting('fencecache.synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END), true))
+$$;
+
 -- Aborts the transaction unless the versions of the tables with these prefixes can be trusted. The
--- setting fencecache.offset_sum holds the sum of the version offsets at the transaction's start.
+-- setting fencecache.offset_sum holds the sum of their version offsets at the transaction's start.
 CREATE OR REPLACE FUNCTION fencecache.require_current_tables(known_definition_id uuid, key_prefixes text[])
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -464,7 +496,7 @@ BEGIN
     END;
   END IF;
   IF current_setting('fencecache.offset_sum')::numeric
-     <> (SELECT sum(version_offset) FROM fencecache.cached_table) THEN
+     <> (SELECT coalesce(sum(version_offset), 0) FROM fencecache.cached_table WHERE key_prefix = ANY (key_prefixes)) THEN
     RAISE serialization_failure USING MESSAGE = 'the versions of a table rose during the commit';
   END IF;
   SELECT table_name INTO changed_name FROM fencecache.cached_table t

@@ -5,6 +5,17 @@ BEGIN
   RETURN (SELECT position FROM fencecache.batch ORDER BY position DESC LIMIT 1);
 END $$;
 
+CREATE OR REPLACE FUNCTION fencecache.has_predecessor(write fencecache.api_write) RETURNS boolean
+LANGUAGE sql IMMUTABLE AS $$ SELECT write.predecessor_id <> '00000000-0000-0000-0000-000000000000' $$;
+
+-- Whether one of the writes has a predecessor without an outcome.
+CREATE OR REPLACE FUNCTION fencecache.lacks_predecessor(writes fencecache.api_write[]) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM unnest(writes) w WHERE fencecache.has_predecessor(w)
+                    AND NOT EXISTS (SELECT FROM fencecache.request WHERE id = w.predecessor_id OFFSET 0));
+END $$;
+
 -- Returns the transactions that are superseded, or can have had an outcome
 -- although their request ids were not found.
 -- It must run after that search, so that it sees a deletion that the search has seen.

@@ -312,11 +312,14 @@ END $$;
 CREATE OR REPLACE FUNCTION fencecache.count_rows(
   cached fencecache.cached_table, primary_key text, locking_clause text, OUT result_count bigint)
 LANGUAGE plpgsql AS $$
+DECLARE
+  statement CONSTANT text := format('SELECT FROM %I.%I t, (SELECT $1) w (primary_key) WHERE %s %s',
+                                    cached.schema_name, cached.table_name, fencecache.match_key(cached), locking_clause);
 BEGIN
-  EXECUTE format('SELECT FROM %I.%I t, (SELECT $1) w (primary_key) WHERE %s %s',
-                 cached.schema_name, cached.table_name, fencecache.match_key(cached), locking_clause)
-  USING primary_key;
+  PERFORM fencecache.use_role_settings();
+  EXECUTE statement USING primary_key;
   GET DIAGNOSTICS result_count = ROW_COUNT;
+  PERFORM fencecache.use_own_settings();
 END $$;
 
 -- Locks one row against writers and returns whether it exists.
@@ -561,16 +564,17 @@ CREATE OR REPLACE FUNCTION fencecache.format_write_branch(
   cached fencecache.cached_table, mapping fencecache.field_mapping, is_delete boolean)
 RETURNS text LANGUAGE sql STABLE AS $$
   SELECT format(
-    $sql$IF NOT item.is_absent THEN
+    $sql$PERFORM fencecache.use_role_settings();
+    IF NOT item.is_absent THEN
       PERFORM %1$s FOR NO KEY UPDATE OF t;
       GET DIAGNOSTICS result_count = ROW_COUNT;
-      is_present := result_count = 1;
-      IF NOT is_present THEN
-        is_present := CASE WHEN EXISTS (SELECT %1$s)
-                           THEN fencecache.lock_row(tables[item.table_index], item.primary_key) ELSE false END;
+      is_present := result_count OPERATOR(pg_catalog.=) 1;
+      IF NOT is_present AND EXISTS (SELECT %1$s) THEN
+        PERFORM fencecache.use_own_settings();
+        is_present := fencecache.lock_row(tables[item.table_index], item.primary_key);
+        PERFORM fencecache.use_role_settings();
       END IF;
     END IF;
-    PERFORM fencecache.use_role_settings();
     IF is_present THEN %2$s; ELSE %3$s; END IF;
     GET DIAGNOSTICS result_count = ROW_COUNT;
     PERFORM fencecache.use_own_settings();
