@@ -152,6 +152,11 @@ final class FallbackDatabase implements ManagedDatabase, ConnectionHandler {
   }
 
   @Override
+  public boolean canOrderCommits() {
+    return database.canOrderCommits();
+  }
+
+  @Override
   public void drawPermits(int count, Callback<List<Permit>> callback) {
     database.drawPermits(count, callback);
   }

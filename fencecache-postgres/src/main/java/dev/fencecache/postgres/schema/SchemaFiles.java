@@ -42,6 +42,7 @@ final class SchemaFiles {
           "request.sql",
           "permit.sql",
           "commit.sql",
+          "planned.sql",
           "cleanup.sql",
           "guard.sql",
           "listing.sql",
