@@ -1,31 +1,68 @@
 package dev.fencecache.store.raft;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Measures the share of time in which a member delays commits: its process does not run, or its
- * sync is slow and both followers are ahead. Neither depends on the event loop's load, which any
- * other leader would have too. Thread-safe.
+ * Measures how a member would delay commits as the leader. No measure depends on the event loop's
+ * load, which any other leader would have too. Thread-safe.
  */
 final class DelayMonitor {
-  static final Duration SAMPLE_INTERVAL = Duration.ofMillis(5);
-  static final int INELIGIBLE_PERCENT = 100;
+  /**
+   * The delays in some period.
+   *
+   * @param stalledPercent the share of time in which the process does not run, or its sync is slow
+   *     and both followers are ahead
+   * @param roundTripMillis the shortest round trip to any peer, or 0 if none has answered
+   */
+  record Delay(int stalledPercent, int roundTripMillis) {
+    /** What a member reports that must not replace a slow leader. */
+    static final Delay INELIGIBLE = new Delay(100, MAX_ROUND_TRIP_MILLIS);
 
-  private static final long WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final int WINDOW_COUNT = 5;
+    private boolean isStalled() {
+      return stalledPercent >= MIN_SLOW_PERCENT;
+    }
+
+    private boolean isDistant() {
+      return roundTripMillis >= MIN_SLOW_ROUND_TRIP_MILLIS;
+    }
+
+    /** Returns whether this is at most half of what makes {@code other} slow, and no worse else. */
+    private boolean improvesOn(Delay other) {
+      boolean halvesStalls = 2 * stalledPercent <= other.stalledPercent;
+      boolean halvesRoundTrip = 2 * roundTripMillis <= other.roundTripMillis;
+      return (other.isStalled()
+              && halvesStalls
+              && (!isDistant() || roundTripMillis <= 2 * other.roundTripMillis))
+          || (other.isDistant() && halvesRoundTrip && !isStalled());
+    }
+  }
+
+  static final Duration SAMPLE_INTERVAL = Duration.ofMillis(5);
+
+  private static final long WINDOW_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** A leader is slow after this many slow windows. */
+  private static final int SLOW_WINDOW_COUNT = 3;
+
+  /** A successor must have been fast for this many. */
+  private static final int WINDOW_COUNT = 10;
+
   private static final int MIN_SLOW_PERCENT = 40;
+  private static final int MIN_SLOW_ROUND_TRIP_MILLIS = 15;
+  private static final int MAX_ROUND_TRIP_MILLIS = Short.MAX_VALUE;
   private static final long MAX_SYNC_LAG_NANOS = Duration.ofMillis(40).toNanos();
+  private static final long NO_ROUND_TRIP = Long.MAX_VALUE;
 
   /** Limits the transfers if leadership itself makes each member slow, as under a CPU quota. */
   private static final long INELIGIBILITY_NANOS = Duration.ofMinutes(5).toNanos();
 
-  // The delayed share of each of the last windows. A long pause extends one window.
-  private final Deque<Integer> delayedPercents = new ArrayDeque<>();
+  // The last windows, oldest first. A long pause extends one window.
+  private final List<Delay> windows = new ArrayList<>();
   private long windowNanos;
-  private long delayedNanos;
+  private long stalledNanos;
+  private long roundTripNanos = NO_ROUND_TRIP;
   private long syncLagNanos;
   private long ineligibleNanos;
 
@@ -37,26 +74,36 @@ final class DelayMonitor {
    */
   synchronized boolean recordSample(long elapsedNanos, boolean isSyncLagging) {
     syncLagNanos = isSyncLagging ? syncLagNanos + elapsedNanos : 0;
-    delayedNanos +=
+    stalledNanos +=
         syncLagNanos > MAX_SYNC_LAG_NANOS ? elapsedNanos : elapsedNanos - SAMPLE_INTERVAL.toNanos();
     windowNanos += elapsedNanos;
     if (windowNanos < WINDOW_NANOS) {
       return false;
     }
-    delayedPercents.addLast((int) (100 * delayedNanos / windowNanos));
-    if (delayedPercents.size() > WINDOW_COUNT) {
-      delayedPercents.removeFirst();
+    long roundTripMillis = roundTripNanos == NO_ROUND_TRIP ? 0 : roundTripNanos / 1_000_000;
+    windows.add(
+        new Delay(
+            (int) (100 * stalledNanos / windowNanos),
+            Math.clamp(roundTripMillis, 0, MAX_ROUND_TRIP_MILLIS)));
+    if (windows.size() > WINDOW_COUNT) {
+      windows.removeFirst();
     }
     ineligibleNanos = Math.max(0, ineligibleNanos - windowNanos);
     windowNanos = 0;
-    delayedNanos = 0;
+    stalledNanos = 0;
+    roundTripNanos = NO_ROUND_TRIP;
     return true;
+  }
+
+  /** Only a window's minimum counts, because a commit needs one follower and queues come and go. */
+  synchronized void recordRoundTrip(long elapsedNanos) {
+    roundTripNanos = Math.min(roundTripNanos, elapsedNanos);
   }
 
   /** Returns whether this member has been slow in each of the last windows. */
   synchronized boolean isSlow() {
-    return delayedPercents.size() == WINDOW_COUNT
-        && delayedPercents.stream().allMatch(percent -> percent >= MIN_SLOW_PERCENT);
+    return windows.size() >= SLOW_WINDOW_COUNT
+        && listLastWindows().stream().allMatch(delay -> delay.isStalled() || delay.isDistant());
   }
 
   /** Records that this member has given up leadership because it was slow. */
@@ -64,15 +111,21 @@ final class DelayMonitor {
     ineligibleNanos = INELIGIBILITY_NANOS;
   }
 
-  /** Returns the delayed share of the worst recent window, or {@link #INELIGIBLE_PERCENT}. */
-  synchronized int computeReportedPercent() {
-    return ineligibleNanos > 0 || delayedPercents.size() < WINDOW_COUNT
-        ? INELIGIBLE_PERCENT
-        : Collections.max(delayedPercents);
+  /** Returns the worst recent value of each measure, or {@link Delay#INELIGIBLE}. */
+  synchronized Delay computeReportedDelay() {
+    return ineligibleNanos > 0 || windows.size() < WINDOW_COUNT
+        ? Delay.INELIGIBLE
+        : new Delay(
+            windows.stream().mapToInt(Delay::stalledPercent).max().orElseThrow(),
+            windows.stream().mapToInt(Delay::roundTripMillis).max().orElseThrow());
   }
 
-  /** Returns whether a member that reports {@code percent} has at most half of this one's delay. */
-  synchronized boolean isFasterSuccessor(int percent) {
-    return delayedPercents.stream().allMatch(ownPercent -> 2 * percent <= ownPercent);
+  /** Returns whether a member that reports {@code delay} has at most half of this one's. */
+  synchronized boolean isFasterSuccessor(Delay delay) {
+    return isSlow() && listLastWindows().stream().allMatch(delay::improvesOn);
+  }
+
+  private List<Delay> listLastWindows() {
+    return windows.subList(windows.size() - SLOW_WINDOW_COUNT, windows.size());
   }
 }

@@ -26,6 +26,7 @@ final class FailoverAgent {
   private static final Duration GATE_POLL_INTERVAL = Duration.ofMillis(10);
   private static final int MAX_BACKOFF_FACTOR = 20;
   private static final int MAX_STALLED_CHECK_COUNT = 3;
+  private static final int SAMPLES_PER_PING = 20;
 
   private final NodeContext context;
   private final GroupPeers peers;
@@ -102,7 +103,10 @@ final class FailoverAgent {
    * thread is interrupted.
    */
   void resignOnDelays(RatisMember ratis, DelayMonitor monitor) throws InterruptedException {
-    while (true) {
+    for (long sampleCount = 0; ; sampleCount++) {
+      if (sampleCount % SAMPLES_PER_PING == 0) {
+        peers.channels().forEach(channel -> measureRoundTrip(channel, monitor));
+      }
       long flushIndex = ratis.getLog().getFlushIndex();
       long startedAtNanos = context.getClock().readNanos();
       Thread.sleep(DelayMonitor.SAMPLE_INTERVAL);
@@ -116,9 +120,9 @@ final class FailoverAgent {
           && tryTransferLeadership(
               ratis,
               status ->
-                  monitor.isFasterSuccessor(status.delayedPercent())
+                  monitor.isFasterSuccessor(status.delay())
                       && status.lastEntry().getIndex() >= commitIndex)) {
-        LOG.warn("Gave up leadership because this member's process or disk stays slow");
+        LOG.warn("Gave up leadership because this member's process, disk or network stays slow");
         monitor.recordResignation();
       }
     }
@@ -127,6 +131,14 @@ final class FailoverAgent {
   /** If this member leads, hands leadership to the follower with the longest log. Blocks. */
   void transferLeadership(RatisMember ratis) {
     tryTransferLeadership(ratis, _ -> true);
+  }
+
+  private void measureRoundTrip(PeerChannel channel, DelayMonitor monitor) {
+    long sentAtNanos = context.getClock().readNanos();
+    var _ =
+        channel
+            .startCall(RaftMessage.Procedure.PING, new byte[0], GroupPeers.CALL_TIMEOUT)
+            .thenRun(() -> monitor.recordRoundTrip(context.getClock().readNanos() - sentAtNanos));
   }
 
   private static boolean areFollowersAhead(RatisMember ratis, long flushIndex) {

@@ -98,7 +98,8 @@ final class GuardedProtocol {
           GET_STATE_REPORT,
           REPORT_DIVERGENCE,
           RECORD_STOP,
-          CLAIM_STOP_RECORD ->
+          CLAIM_STOP_RECORD,
+          PING ->
           throw new IllegalArgumentException(
               "Ratis does not serve procedure=" + request.procedure());
       case START_ELECTION ->
@@ -125,7 +126,7 @@ final class GuardedProtocol {
         hasLeader,
         gate.isOpen(),
         gate.areStartsExchanged(),
-        delayMonitor.computeReportedPercent());
+        delayMonitor.computeReportedDelay());
   }
 
   private RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {

@@ -17,7 +17,8 @@ public sealed interface RaftMessage extends Message {
     GET_STATE_REPORT,
     REPORT_DIVERGENCE,
     RECORD_STOP,
-    CLAIM_STOP_RECORD
+    CLAIM_STOP_RECORD,
+    PING
   }
 
   /** The {@code spareDiskBytes} of a sender that has not measured its disk. */

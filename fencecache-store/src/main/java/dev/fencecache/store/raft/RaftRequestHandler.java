@@ -128,6 +128,8 @@ final class RaftRequestHandler implements ConnectionHandler {
       if (!exchangeCalls.offer(call)) {
         throw new CallRefusedException("the exchange queue is full");
       }
+    } else if (request.procedure() == Procedure.PING) {
+      connection.send(new Reply(request.callId(), new byte[0]));
     } else if (!serving) {
       throw new CallRefusedException("the member is starting");
     } else if (request.procedure() == Procedure.GET_STATE_REPORT) {

@@ -2,6 +2,7 @@ package dev.fencecache.store.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.store.raft.DelayMonitor.Delay;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,9 +17,37 @@ class DelayMonitorTest {
     recordSamples(6000 / sleepMillis, sleepMillis, false);
 
     assertThat(monitor.isSlow()).isEqualTo(isSlow);
-    assertThat(monitor.computeReportedPercent()).isEqualTo(percent);
-    assertThat(monitor.isFasterSuccessor(percent / 2)).isTrue();
-    assertThat(monitor.isFasterSuccessor(percent / 2 + 1)).isFalse();
+    assertThat(monitor.computeReportedDelay()).isEqualTo(new Delay(percent, 0));
+    assertThat(monitor.isFasterSuccessor(new Delay(percent / 2, 0))).isEqualTo(isSlow);
+    assertThat(monitor.isFasterSuccessor(new Delay(percent / 2 + 1, 0))).isFalse();
+    assertThat(monitor.isFasterSuccessor(new Delay(0, 30))).isFalse();
+  }
+
+  @Test
+  void isSlowWithinTwoSecondsOfLosingHalfItsTime() {
+    recordSamples(1090, 5, false);
+    for (int cycleCount = 0; cycleCount < 20; cycleCount++) {
+      recordSamples(1, 55, false);
+      recordSamples(9, 5, false);
+    }
+
+    assertThat(monitor.isSlow()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, 30, true", "30, 1, false", "14, 14, false"})
+  void isSlowOnlyIfBothPeersAreDistant(int firstMillis, int secondMillis, boolean isSlow) {
+    for (int pingCount = 0; pingCount < 15; pingCount++) {
+      monitor.recordRoundTrip(Duration.ofMillis(firstMillis).toNanos());
+      monitor.recordRoundTrip(Duration.ofMillis(secondMillis).toNanos());
+      recordSamples(20, 5, false);
+    }
+
+    assertThat(monitor.isSlow()).isEqualTo(isSlow);
+    assertThat(monitor.isFasterSuccessor(new Delay(10, 15))).isEqualTo(isSlow);
+    assertThat(monitor.isFasterSuccessor(new Delay(10, 16))).isFalse();
+    assertThat(monitor.isFasterSuccessor(new Delay(40, 0))).isFalse();
+    assertThat(monitor.isFasterSuccessor(Delay.INELIGIBLE)).isFalse();
   }
 
   @Test
@@ -45,9 +74,9 @@ class DelayMonitorTest {
     monitor.recordResignation();
 
     recordSamples(299 * 200, 5, false);
-    assertThat(monitor.computeReportedPercent()).isEqualTo(DelayMonitor.INELIGIBLE_PERCENT);
+    assertThat(monitor.computeReportedDelay()).isEqualTo(Delay.INELIGIBLE);
     recordSamples(200, 5, false);
-    assertThat(monitor.computeReportedPercent()).isZero();
+    assertThat(monitor.computeReportedDelay()).isEqualTo(new Delay(0, 0));
   }
 
   private void recordSamples(int count, int sleepMillis, boolean isSyncLagging) {

@@ -15,8 +15,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StartupGateTest {
   private static final List<MemberStatus> STATUSES =
       List.of(
-          new MemberStatus(5, TermIndex.valueOf(2, 30), false, false, true, 0),
-          new MemberStatus(4, TermIndex.valueOf(3, 20), false, false, true, 0));
+          new MemberStatus(
+              5, TermIndex.valueOf(2, 30), false, false, true, DelayMonitor.Delay.INELIGIBLE),
+          new MemberStatus(
+              4, TermIndex.valueOf(3, 20), false, false, true, DelayMonitor.Delay.INELIGIBLE));
 
   private final StartupGate gate = new StartupGate();
 
