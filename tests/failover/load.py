@@ -1,5 +1,6 @@
 """Open-loop callers, each in its own process so that one's interpreter lock delays no other."""
 
+import contextlib
 import json
 import multiprocessing
 import os
@@ -12,6 +13,7 @@ from typing import Any
 
 import psycopg
 import redis
+from harness import wait_until
 
 from .history import Call, Operation
 
@@ -22,6 +24,13 @@ THREAD_COUNT = 48
 CALLS_PER_S = {Operation.READ: 150, Operation.COMMIT: 20, Operation.CACHED_SQL: 20, Operation.UNCACHED_SQL: 20}
 SATURATION_ERROR = "all threads are waiting"
 CONTEXT = multiprocessing.get_context("fork")
+
+
+def try_connect(pool: redis.ConnectionPool) -> bool:
+    with contextlib.suppress(redis.RedisError):
+        pool.release(pool.get_connection("GET"))
+        return True
+    return False
 
 
 class Caller:
@@ -35,6 +44,17 @@ class Caller:
         self.find_leader = find_leader
         self.idle_connections: dict[str, queue.SimpleQueue[psycopg.Connection[Any]]] = {
             address: queue.SimpleQueue() for address in database_addresses}
+
+    def open_connections(self) -> None:
+        """Fills the pools. Otherwise one short delay would start a TLS handshake in every thread."""
+        for pool in (gateway.connection_pool for gateway in self.gateways):
+            wait_until(lambda: try_connect(pool), "the gateway accepts connections", timeout_s=180)
+            start_s = time.monotonic()
+            with ThreadPoolExecutor(THREAD_COUNT) as executor:
+                connections = list(executor.map(pool.get_connection, ["GET"] * THREAD_COUNT))
+            print(f"Opened connection_count={THREAD_COUNT} in duration_s={time.monotonic() - start_s:.2f}", flush=True)
+            for connection in connections:
+                pool.release(connection)
 
     def make_call(self, number: int, start_s: float) -> Call:
         row_id = 2 * (number % WRITTEN_ROW_COUNT) + (self.operation is not Operation.COMMIT)
@@ -98,6 +118,8 @@ class Load:
         """Records a call as failed at once if all threads are waiting, as a full connection pool would."""
         # redis-py would load the system's authorities for each new connection, which stalls the caller for seconds.
         os.environ["SSL_CERT_FILE"] = os.devnull
+        if caller.operation is Operation.READ:
+            caller.open_connections()
         rate_hz = CALLS_PER_S[caller.operation]
         free_threads = CONTEXT.Semaphore(THREAD_COUNT)
         first_start_s = time.monotonic()
