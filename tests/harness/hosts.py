@@ -90,6 +90,12 @@ class Host:
     def reconnect(self) -> None:
         run_ip_commands([f"link set {self.interface} master bridge0"])
 
+    def set_link(self, other: "Host", is_up: bool) -> None:
+        """Drops the packets between two hosts unless is_up. Both stay reachable for the others."""
+        for source, target in (self, other), (other, self):
+            mac_address = format_mac_address(target.number if is_up else 0)
+            run_ip_commands([f"neighbor replace {target.address} lladdr {mac_address} dev eth0"], source.prefix)
+
     def start_process(self, name: str, command: list[str]) -> None:
         with (self.log_directory / f"host{self.number}-{name}.log").open("a") as log:
             self.processes[name] = subprocess.Popen(

@@ -16,6 +16,7 @@ import dev.fencecache.core.signing.Signer;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.launcher.config.Secrets;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.server.admin.NodeState;
@@ -53,7 +54,7 @@ public final class MembershipAdmin {
 
   private static Deployment publishMembership(
       Deployment deployment, ClusterConfig requestedConfig, boolean verifiesPolicy) {
-    byte[] rowKey = Membership.ROW_KEY.getBytes();
+    byte[] rowKey = PostgresConfig.getRegion(deployment.config()).getMembershipKey().getBytes();
     try (FenceCacheClient client =
         deployment
             .createClientBuilder(Permission.ADMIN)

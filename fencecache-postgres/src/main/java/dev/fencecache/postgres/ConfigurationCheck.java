@@ -4,6 +4,7 @@ import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.MembershipRow;
 import dev.fencecache.core.codec.MalformedMessageException;
 import dev.fencecache.core.codec.MembershipCodec;
+import dev.fencecache.core.data.Key;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.sql.Connection;
@@ -19,12 +20,19 @@ import org.jspecify.annotations.Nullable;
  * @param publishedVersion the file's {@code published_version}
  * @param clusterHash that of the signing secret
  * @param clusterId the file's {@code cluster_id}
+ * @param rowKey that of this cluster's member list
  */
-public record ConfigurationCheck(long publishedVersion, long clusterHash, int clusterId) {
+public record ConfigurationCheck(
+    long publishedVersion, long clusterHash, int clusterId, Key rowKey) {
   private static final String QUERY =
       Sql.wrapInTransaction(
           "SELECT encode(value, 'hex') AS member_list FROM fencecache.reserved_row WHERE ?::text || name = ?",
           "lock_timeout=1s");
+
+  /** Creates the check of a cluster in the default region. */
+  public ConfigurationCheck(long publishedVersion, long clusterHash, int clusterId) {
+    this(publishedVersion, clusterHash, clusterId, Membership.ROW_KEY);
+  }
 
   /** Throws if a later member list of this cluster lacks the replica {@code nodeId}. */
   void requireMember(Connection connection, String nodeId) throws SQLException {
@@ -37,9 +45,9 @@ public record ConfigurationCheck(long publishedVersion, long clusterHash, int cl
     }
   }
 
-  private static @Nullable String loadMemberList(Connection connection) throws SQLException {
+  private @Nullable String loadMemberList(Connection connection) throws SQLException {
     List<Row> rows =
-        Sql.queryRows(connection, QUERY, Membership.RESERVED_PREFIX, Membership.ROW_KEY.toString());
+        Sql.queryRows(connection, QUERY, Membership.RESERVED_PREFIX, rowKey.toString());
     return rows.isEmpty() ? null : rows.getFirst().getString("member_list");
   }
 

@@ -5,6 +5,7 @@ import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Region;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
@@ -92,7 +93,12 @@ final class GatewaySimulation {
     var local = new EngineClient(engine);
     instance.session =
         new SharedSession(
-            instance.process, local, local, new Member(memberId, Role.GATEWAY, memberId, 1), id);
+            instance.process,
+            local,
+            local,
+            Region.DEFAULT,
+            new Member(memberId, Role.GATEWAY, memberId, 1),
+            id);
     instance.client = shared ? new SharedSessionClient(local, instance.session) : local;
     instance.process.listen(instance.session);
     engine.start();

@@ -34,6 +34,13 @@ public final class PostgresOptions {
           "A PostgreSQL table that must be installed. Every installed table and view is served. Repeatable.")
   private List<String> tableNames = new ArrayList<>();
 
+  @Option(
+      names = "--region",
+      paramLabel = "NAME",
+      showDefaultValue = CommandLine.Help.Visibility.NEVER,
+      description = "Name a further cluster that runs on the same PostgreSQL database.")
+  private String regionName = "";
+
   /** Returns {@code topology} with one origin per URL, if there are URLs. */
   public Topology overrideTopology(Topology topology, boolean hasReplicaCount) {
     List<String> urls = listUrls();
@@ -56,7 +63,7 @@ public final class PostgresOptions {
 
   public void overrideSettings(ClusterConfig.Builder builder) {
     if (!listUrls().isEmpty()) {
-      builder.postgres(standbys.createConfig());
+      builder.postgres(createConfig());
     }
   }
 
@@ -88,13 +95,17 @@ public final class PostgresOptions {
     return primaryUrl == null || storedUrls.equals(listUrls());
   }
 
+  private PostgresConfig createConfig() {
+    return standbys.createConfig().withRegion(regionName);
+  }
+
   private List<String> listUrls() {
     if (primaryUrl == null
         && (!standbys.listUrls().isEmpty()
             || !tableNames.isEmpty()
-            || !standbys.createConfig().equals(new PostgresConfig(List.of())))) {
+            || !createConfig().equals(new PostgresConfig(List.of())))) {
       throw new IllegalArgumentException(
-          "--table, --postgres-writer-endpoint, --asynchronous-standbys and replica URLs require --postgres-url");
+          "--table, --region, --postgres-writer-endpoint, --asynchronous-standbys and replica URLs require --postgres-url");
     }
     return Stream.concat(Stream.ofNullable(primaryUrl), standbys.listUrls().stream()).toList();
   }

@@ -49,7 +49,8 @@ final class StandbyOptions {
             .map(Instance::nodeId)
             .toList(),
         hasWriterEndpoint,
-        asynchronousStandbys);
+        asynchronousStandbys,
+        /* region= */ "");
   }
 
   List<String> listUrls() {

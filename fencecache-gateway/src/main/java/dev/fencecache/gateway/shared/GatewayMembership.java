@@ -1,11 +1,12 @@
 package dev.fencecache.gateway.shared;
 
-import dev.fencecache.core.cluster.GatewayRosterRow;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Region;
 import dev.fencecache.core.codec.MalformedMessageException;
 import dev.fencecache.core.codec.WireReader;
 import dev.fencecache.core.codec.WireWriter;
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Write;
@@ -17,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * One version of the row {@link GatewayRosterRow#KEY}, which lists the gateways that may reply to
+ * One version of the row {@link Region#getRosterKey}, which lists the gateways that may reply to
  * callers.
  *
  * @param entries for each gateway, {@link #NOT_SUSPECTED} or else the roster version that its
@@ -50,7 +51,7 @@ record GatewayMembership(long historyId, long version, Map<Member, Long> entries
   }
 
   /** Returns the write that stores {@code newEntries} if the row still has this version. */
-  Write createReplacement(Map<Member, Long> newEntries) {
+  Write createReplacement(Key rowKey, Map<Member, Long> newEntries) {
     ByteBuf buffer = Unpooled.buffer();
     new WireWriter(buffer)
         .writeInt(FORMAT_VERSION)
@@ -59,7 +60,7 @@ record GatewayMembership(long historyId, long version, Map<Member, Long> entries
             (out, entry) ->
                 out.writeObject(entry.getKey(), GatewayMessageCodec::writeGateway)
                     .writeLong(entry.getValue()));
-    return new Write(GatewayRosterRow.KEY, ByteBufUtil.getBytes(buffer), version);
+    return new Write(rowKey, ByteBufUtil.getBytes(buffer), version);
   }
 
   private static List<Map.Entry<Member, Long>> readEntries(WireReader in) {

@@ -3,10 +3,10 @@ package dev.fencecache.gateway.shared;
 import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.exception.FenceCacheException;
-import dev.fencecache.core.cluster.GatewayRosterRow;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.codec.MalformedMessageException;
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
@@ -80,6 +80,7 @@ final class GatewayMembershipManager {
 
   private final NodeContext context;
   private final ClusterClient client;
+  private final Key rowKey;
   private final Member self;
   private final Listener listener;
   private final Map<Long, Long> suspicionSeenAtNanos = new HashMap<>();
@@ -96,9 +97,10 @@ final class GatewayMembershipManager {
   private boolean commitPending;
 
   GatewayMembershipManager(
-      NodeContext context, ClusterClient client, Member self, Listener listener) {
+      NodeContext context, ClusterClient client, Key rowKey, Member self, Listener listener) {
     this.context = context;
     this.client = client;
+    this.rowKey = rowKey;
     this.self = self;
     this.listener = listener;
     this.expiry = ClockReading.of(context.getClock());
@@ -141,7 +143,7 @@ final class GatewayMembershipManager {
     readPending = true;
     ClockReading startedAt = ClockReading.of(context.getClock());
     client.read(
-        GatewayRosterRow.KEY,
+        rowKey,
         isListedAt(startedAt.plusNanos(MIN_REMAINING_NANOS)) && listener.hasAllLeases(startedAt)
             ? ReadRequirement.DEFAULT
             : PRIMARY_READ,
@@ -168,7 +170,7 @@ final class GatewayMembershipManager {
     try {
       roster = changed ? GatewayMembership.decodeAnswer(answer) : previous;
     } catch (MalformedMessageException e) {
-      lastError = "key=" + GatewayRosterRow.KEY + " is malformed: " + e.getMessage();
+      lastError = "key=" + rowKey + " is malformed: " + e.getMessage();
       return;
     }
     if (roster.historyId() != previous.historyId()) {
@@ -234,7 +236,7 @@ final class GatewayMembershipManager {
     commitPending = true;
     var requestId = new RequestId(context.getRandom().nextLong(), context.getRandom().nextLong());
     client.commit(
-        new TransactionRequest(requestId, List.of(roster.createReplacement(entries))),
+        new TransactionRequest(requestId, List.of(roster.createReplacement(rowKey, entries))),
         Callbacks.of(this::handleReceipt, this::handleCommitFailure));
   }
 

@@ -4,6 +4,7 @@ import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.FreshnessUnprovenException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Region;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.message.Message;
@@ -61,13 +62,16 @@ public final class SharedSession implements ConnectionHandler {
       NodeContext context,
       ClusterClient client,
       SessionFloors floors,
+      Region region,
       Member member,
       String socketId) {
     this.context = context;
     this.client = client;
     this.floors = floors;
     this.self = GatewayIdentity.addSocketId(member, socketId);
-    this.membership = new GatewayMembershipManager(context, client, self, new TermListener());
+    this.membership =
+        new GatewayMembershipManager(
+            context, client, region.getRosterKey(), self, new TermListener());
     context.getMetrics().registerGauge("gateway_roster_size", () -> rosterSize);
     context.getMetrics().registerGauge("gateway_missing_leases", () -> missingLeaseCount);
   }

@@ -1,6 +1,7 @@
 package dev.fencecache.launcher.config;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.fencecache.core.cluster.Region;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.postgres.DeploymentCheck;
@@ -23,27 +24,38 @@ import org.jspecify.annotations.Nullable;
  * @param writerEndpoint whether the primary's URL is a {@link Instance.Kind#WRITER_ENDPOINT}; by
  *     default it is not
  * @param asynchronousStandbys lets commits go on while {@code synchronous_standby_names} is empty
+ * @param region distinguishes clusters that run on one database at the same time
  */
 public record PostgresConfig(
     List<String> unpromotableReplicas,
     Boolean writerEndpoint,
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-        @Nullable AsynchronousStandbys asynchronousStandbys) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AsynchronousStandbys asynchronousStandbys,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) String region) {
   /** The primary's origin and the fallback origin. */
   public static final int PRIMARY_GROUP_SIZE = 2;
 
   public PostgresConfig {
     unpromotableReplicas = List.copyOf(Objects.requireNonNullElse(unpromotableReplicas, List.of()));
     writerEndpoint = Objects.requireNonNullElse(writerEndpoint, false);
+    region = new Region(Objects.requireNonNullElse(region, "")).name();
   }
 
   /** Creates the section of a deployment without a writer endpoint. */
   public PostgresConfig(List<String> unpromotableReplicas) {
-    this(unpromotableReplicas, false, null);
+    this(unpromotableReplicas, false, null, "");
   }
 
   public PostgresConfig withAsynchronousStandbys(AsynchronousStandbys choice) {
-    return new PostgresConfig(unpromotableReplicas, writerEndpoint, choice);
+    return new PostgresConfig(unpromotableReplicas, writerEndpoint, choice, region);
+  }
+
+  public PostgresConfig withRegion(String name) {
+    return new PostgresConfig(unpromotableReplicas, writerEndpoint, asynchronousStandbys, name);
+  }
+
+  /** A cluster on the built-in store has the default region. */
+  public static Region getRegion(ClusterConfig config) {
+    return config.postgres() == null ? Region.DEFAULT : new Region(config.postgres().region());
   }
 
   /** Stores the URLs of the primary and then of the replicas, under their conventional ids. */
@@ -124,7 +136,8 @@ public record PostgresConfig(
     return new PostgresConfig(
         unpromotableReplicas.stream().filter(id -> !id.equals(nodeId)).toList(),
         writerEndpoint,
-        asynchronousStandbys);
+        asynchronousStandbys,
+        region);
   }
 
   private Instance.Kind getKind(String nodeId, String primaryId) {

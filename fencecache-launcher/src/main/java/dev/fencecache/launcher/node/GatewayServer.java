@@ -15,6 +15,7 @@ import dev.fencecache.gateway.shared.SharedSession;
 import dev.fencecache.gateway.shared.SharedSessionClient;
 import dev.fencecache.launcher.config.GatewayConfig;
 import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.transport.TransportSettings;
 import java.time.Duration;
 import java.util.List;
@@ -58,6 +59,7 @@ final class GatewayServer implements RoleServer {
               environment.runtime(),
               local,
               local,
+              PostgresConfig.getRegion(environment.getConfig()),
               member.toMember(),
               GatewayIdentity.createSocketId(member.resolveBindAddress(member.port())));
       environment.startListener(sharedSession);

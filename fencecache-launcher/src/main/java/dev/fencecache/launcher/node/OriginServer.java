@@ -9,6 +9,7 @@ import dev.fencecache.core.link.FailoverProber;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.signing.Signer;
 import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.server.control.FreshnessMonitor;
 import dev.fencecache.server.origin.Origin;
 import dev.fencecache.server.origin.OriginSettings;
@@ -58,6 +59,7 @@ final class OriginServer implements RoleServer {
         () -> {
           origin.setMembershipListener(instance.membershipListener());
           origin.setConfiguredPolicy(config.toReadPolicy(), policyLoader::loadPolicy);
+          origin.setRegion(PostgresConfig.getRegion(config));
           origin.setConfiguredVersion(config.publishedVersion());
 
           if (config.postgres() == null) {

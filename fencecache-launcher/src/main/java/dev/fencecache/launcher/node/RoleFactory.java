@@ -42,7 +42,8 @@ final class RoleFactory {
                 new ConfigurationCheck(
                     environment.getConfig().publishedVersion(),
                     environment.createSigner().computeClusterHash(),
-                    environment.getConfig().clusterId()))
+                    environment.getConfig().clusterId(),
+                    PostgresConfig.getRegion(environment.getConfig()).getMembershipKey()))
             .withAsynchronousStandbys(
                 Objects.requireNonNull(environment.getConfig().postgres()).asynchronousStandbys());
     var adapter =

@@ -1,7 +1,7 @@
 package dev.fencecache.server.origin;
 
-import dev.fencecache.core.cluster.GatewayRosterRow;
 import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.Region;
 import dev.fencecache.core.codec.MalformedMessageException;
 import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.data.CommitRefusals;
@@ -54,6 +54,7 @@ final class CommitService {
   private final Metrics metrics;
   private final Counter committedCounter;
   private final Counter permitCounter;
+  private Region region = Region.DEFAULT;
   private long pendingBytes;
 
   CommitService(
@@ -73,6 +74,10 @@ final class CommitService {
     this.metrics = context.getMetrics();
     this.committedCounter = metrics.getCounter("commits_total", "outcome", "committed");
     this.permitCounter = metrics.getCounter("drawn_permits_total");
+  }
+
+  void setRegion(Region newRegion) {
+    region = newRegion;
   }
 
   boolean hasPendingCommits() {
@@ -144,15 +149,15 @@ final class CommitService {
     };
   }
 
-  private static @Nullable RequestError checkReservedWrite(Connection connection, Write write) {
+  private @Nullable RequestError checkReservedWrite(Connection connection, Write write) {
     Permission required =
-        write.key().equals(GatewayRosterRow.KEY) ? Permission.NODE : Permission.ADMIN;
+        write.key().equals(region.getRosterKey()) ? Permission.NODE : Permission.ADMIN;
     if (!connection.hasPermission(required)) {
       return RequestError.of(
           ErrorCode.PERMISSION_DENIED,
           "a key with prefix=" + Membership.RESERVED_PREFIX + " requires permission=" + required);
     }
-    if (write.key().equals(Membership.ROW_KEY) && write.value() != null) {
+    if (write.key().equals(region.getMembershipKey()) && write.value() != null) {
       try {
         MembershipCodec.decodeRow(write.value());
       } catch (MalformedMessageException | IllegalArgumentException e) {
@@ -190,7 +195,7 @@ final class CommitService {
   /** The outbox feed reports this write only if a relay reads it, and as late as that happens. */
   private void notifyIfMembershipWritten(CommitRequest request) {
     for (Write write : request.transaction().writes()) {
-      if (write.key().equals(Membership.ROW_KEY)) {
+      if (write.key().equals(region.getMembershipKey())) {
         membershipWriteListener.run();
       }
     }

@@ -4,12 +4,14 @@ import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.MembershipRow;
 import dev.fencecache.core.cluster.ReadPolicy;
+import dev.fencecache.core.cluster.Region;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.cluster.SharedSettings;
 import dev.fencecache.core.codec.MalformedMessageException;
 import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.RequestError;
@@ -51,6 +53,7 @@ final class MembershipPublisher implements ConnectionHandler {
 
   private final List<Member> configuredOrigins;
   private final long clusterHash;
+  private Key rowKey = Region.DEFAULT.getMembershipKey();
   private List<PeerLink> links = List.of();
   // Every write to the member list at or before this position has caused a load.
   private long checkedPosition;
@@ -103,6 +106,10 @@ final class MembershipPublisher implements ConnectionHandler {
     updateSharedSettings();
   }
 
+  void setRegion(Region region) {
+    rowKey = region.getMembershipKey();
+  }
+
   void setConfiguredVersion(long version) {
     configuredVersion = version;
   }
@@ -118,7 +125,7 @@ final class MembershipPublisher implements ConnectionHandler {
   }
 
   void loadMembershipIfWritten(OutboxBatch batch) {
-    if (batch.records().stream().anyMatch(record -> record.coversKey(Membership.ROW_KEY))) {
+    if (batch.records().stream().anyMatch(record -> record.coversKey(rowKey))) {
       loadMembership();
     }
     if (batch.after() <= checkedPosition) {
@@ -343,7 +350,7 @@ final class MembershipPublisher implements ConnectionHandler {
       readNumber = ++startedReadCount;
       checkedPosition = database.getState().position();
       database.read(
-          List.of(Membership.ROW_KEY),
+          List.of(rowKey),
           Callback.of(answers -> handleAnswer(answers.getFirst()), failureHandler));
     }
 
@@ -354,8 +361,7 @@ final class MembershipPublisher implements ConnectionHandler {
 
     private void handleAnswer(@Nullable Answer answer) {
       if (answer == null) {
-        onRefused(
-            RequestError.of(ErrorCode.UNAVAILABLE, "key=" + Membership.ROW_KEY + " has no answer"));
+        onRefused(RequestError.of(ErrorCode.UNAVAILABLE, "key=" + rowKey + " has no answer"));
         return;
       }
       adoptRow(answer.value(), readNumber, startCommitCount > loadedCommitCount);

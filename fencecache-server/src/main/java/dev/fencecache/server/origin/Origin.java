@@ -2,6 +2,7 @@ package dev.fencecache.server.origin;
 
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.ReadPolicy;
+import dev.fencecache.core.cluster.Region;
 import dev.fencecache.core.cluster.SharedSettings;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.LogPosition;
@@ -140,6 +141,12 @@ public final class Origin implements ConnectionHandler {
   public void setConfiguredPolicy(ReadPolicy policy, Consumer<Callback<ReadPolicy>> loader) {
     membershipPublisher.setConfiguredPolicy(policy);
     policyLoader = loader;
+  }
+
+  /** Selects the reserved rows of this cluster. Must precede {@link #start}. */
+  public void setRegion(Region region) {
+    membershipPublisher.setRegion(region);
+    commits.setRegion(region);
   }
 
   /**
