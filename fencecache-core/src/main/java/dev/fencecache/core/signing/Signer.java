@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Signs and verifies answers and invalidations with the secret that only nodes hold. Not
@@ -22,7 +23,8 @@ public final class Signer {
   private static final byte INVALIDATION_DOMAIN = 2;
   private static final byte CLUSTER_HASH_DOMAIN = 3;
   private final Mac mac;
-  private final ByteBuffer word = ByteBuffer.allocate(Long.BYTES);
+  // The fields before the value. Each call of the MAC costs more than hashing a word.
+  private final ByteBuffer header = ByteBuffer.allocate(Limits.MAX_KEY_BYTES + 7 * Long.BYTES);
 
   public Signer(byte[] secret) {
     Limits.checkRange("signing_secret_bytes", secret.length, SECRET_BYTES, 1024);
@@ -41,10 +43,7 @@ public final class Signer {
     addWord(answer.validFrom());
     addWord(answer.validThrough());
     addWord(value == null ? -1 : value.length);
-    if (value != null) {
-      mac.update(value);
-    }
-    return new SignedAnswer(answer, finishSignature());
+    return new SignedAnswer(answer, finishSignature(value));
   }
 
   public boolean verifyAnswer(Key key, SignedAnswer signed) {
@@ -55,7 +54,7 @@ public final class Signer {
     startHeader(INVALIDATION_DOMAIN, historyId, record.key());
     addWord(record.position());
     addWord(record.slotSequence());
-    return finishSignature();
+    return finishSignature(null);
   }
 
   public boolean verifyInvalidation(long historyId, OutboxRecord record, Signature signature) {
@@ -64,25 +63,29 @@ public final class Signer {
 
   /** Returns a nonzero number that identifies the secret, and so its cluster. */
   public long computeClusterHash() {
-    mac.reset();
+    header.clear();
     addWord(CLUSTER_HASH_DOMAIN);
-    return finishSignature().high() | 1;
+    return finishSignature(null).high() | 1;
   }
 
   private void startHeader(byte domain, long historyId, Key key) {
-    mac.reset();
+    header.clear();
     addWord(domain);
     addWord(historyId);
     addWord(key.getBytes().length);
-    mac.update(key.getBytes());
+    header.put(key.getBytes());
   }
 
   private void addWord(long value) {
-    mac.update(word.putLong(0, value).array());
+    header.putLong(value);
   }
 
   /** Returns the first 128 bits of the MAC. */
-  private Signature finishSignature() {
+  private Signature finishSignature(byte @Nullable [] value) {
+    mac.update(header.array(), 0, header.position());
+    if (value != null) {
+      mac.update(value);
+    }
     ByteBuffer digest = ByteBuffer.wrap(mac.doFinal());
     return new Signature(digest.getLong(), digest.getLong());
   }

@@ -22,6 +22,16 @@ final class SlotSequence {
 
   /** Records that the write with {@code sequence} has been applied as an invalidation. */
   void markApplied(long sequence) {
+    // The window is not read at or below the complete sequence, and mostly is not in the CPU's
+    // cache.
+    if (sequence <= completeSequence) {
+      return;
+    }
+    if (sequence == completeSequence + 1 && sequence > highestSequence) {
+      highestSequence = sequence;
+      completeSequence = sequence;
+      return;
+    }
     long firstReused = Math.max(highestSequence, sequence - WINDOW_SIZE) + 1;
     for (long skipped = firstReused; skipped < sequence; skipped++) {
       window.clear(computeBitIndex(skipped));

@@ -164,7 +164,11 @@ public final class EntryStore {
           readBefore
               || (spare ? fitsInMainRing(size) : fitsWithoutSpareEntries(size))
               || size > probationRing.getCapacityBytes() / 2;
-      long address = admitted ? allocateInMainRing(size) : allocateInProbationRing(size);
+      // A written key's new value usually has the size of its old one.
+      long address = admitted && fitsInMainRing(size) ? mainRing.reuseRecord(size) : -1;
+      if (address < 0) {
+        address = admitted ? allocateInMainRing(size) : allocateInProbationRing(size);
+      }
       if (address != NO_ENTRY) {
         records.writeEntry(address, spare ? Records.SPARE_ENTRY : Records.ENTRY, key, answer);
         spareBytes += spare ? size : 0;

@@ -1,10 +1,18 @@
 package dev.fencecache.server.cache.entries;
 
+import java.util.Arrays;
+
 /**
  * A circular queue of exact-size records in one range of the store's memory. Records are appended
- * at the head and removed at the tail, so free space never fragments.
+ * at the head and removed at the tail, so free space never fragments. A record can also take the
+ * place of a dead one of its size, which saves the compaction that appending it would cause.
  */
 final class RecordRing {
+  private static final int SIZE_CLASS_COUNT = 4096;
+  private static final long NO_RECORD = -1;
+
+  // For each size modulo its length, the dead record of that size that was freed last.
+  private final long[] deadAddresses = new long[SIZE_CLASS_COUNT];
   private final Records records;
   private final long startAddress;
   private final long endAddress;
@@ -22,6 +30,7 @@ final class RecordRing {
     this.endAddress = endAddress;
     head = startAddress;
     tail = startAddress;
+    Arrays.fill(deadAddresses, NO_RECORD);
   }
 
   long getCapacityBytes() {
@@ -59,10 +68,26 @@ final class RecordRing {
     return address;
   }
 
+  /**
+   * Returns the address of a dead record of exactly {@code size} bytes for reuse, or a negative
+   * number.
+   */
+  long reuseRecord(int size) {
+    long address = deadAddresses[size % SIZE_CLASS_COUNT];
+    if (address == NO_RECORD || records.getSize(address) != size) {
+      return NO_RECORD;
+    }
+    deadAddresses[size % SIZE_CLASS_COUNT] = NO_RECORD;
+    liveBytes += size;
+    return address;
+  }
+
   /** Marks a record dead. Its memory is reused once the tail has passed it. */
   void freeRecord(long address) {
     records.setKind(address, Records.DEAD);
-    liveBytes -= records.getSize(address);
+    int size = records.getSize(address);
+    liveBytes -= size;
+    deadAddresses[size % SIZE_CLASS_COUNT] = address;
   }
 
   long getTailAddress() {
@@ -74,6 +99,8 @@ final class RecordRing {
     int size = records.getSize(tail);
     if (records.getKind(tail) != Records.DEAD) {
       liveBytes -= size;
+    } else if (deadAddresses[size % SIZE_CLASS_COUNT] == tail) {
+      deadAddresses[size % SIZE_CLASS_COUNT] = NO_RECORD;
     }
     tail += size;
     if (wrapped && tail == wrapAddress) {
