@@ -77,7 +77,7 @@ class ClientFuture<T> extends CompletableFuture<T> {
 
   private void checkWaitAllowed() {
     if (!isDone()) {
-      guard.checkBlockingAllowed();
+      guard.prepareToBlock();
     }
   }
 }

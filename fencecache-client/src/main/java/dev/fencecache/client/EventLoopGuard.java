@@ -1,5 +1,6 @@
 package dev.fencecache.client;
 
+import dev.fencecache.client.engine.ClientEngine;
 import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.transport.NettyRuntime;
@@ -17,15 +18,19 @@ final class EventLoopGuard {
   // Null in simulated time.
   private @Nullable CallWatchdog watchdog;
   private final long defaultTimeoutNanos;
+  private final ClientEngine engine;
   final Clock clock;
 
-  EventLoopGuard(NodeContext context, Duration defaultTimeout) {
+  EventLoopGuard(NodeContext context, ClientEngine engine, Duration defaultTimeout) {
+    this.engine = engine;
     clock = context.getClock();
     defaultTimeoutNanos = defaultTimeout.toNanos();
     if (context instanceof NettyRuntime runtime) {
       Thread thread = runtime.call(Thread::currentThread);
       eventLoopThread = thread;
       watchdog = new CallWatchdog(thread);
+      // A call on the event loop continues an earlier one, which may have been delayed already.
+      engine.allowCallDelay(() -> !Thread.currentThread().equals(thread));
     } else {
       context.execute(() -> eventLoopThread = Thread.currentThread());
     }
@@ -50,6 +55,12 @@ final class EventLoopGuard {
   /** Returns {@code timeoutNanos}, or the client's timeout if it is 0. */
   long resolveTimeoutNanos(long timeoutNanos) {
     return timeoutNanos == 0 ? defaultTimeoutNanos : timeoutNanos;
+  }
+
+  /** Must precede each wait for a call. */
+  void prepareToBlock() {
+    checkBlockingAllowed();
+    engine.endCallDelay();
   }
 
   void checkBlockingAllowed() {

@@ -69,7 +69,10 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
       @Nullable NettyRuntime ownedRuntime,
       Consumer<Session> historyChangeListener) {
     super(
-        engine, new EventLoopGuard(context, timeout), engine.openSession(), historyChangeListener);
+        engine,
+        new EventLoopGuard(context, engine, timeout),
+        engine.openSession(),
+        historyChangeListener);
     this.historyChangeListener = historyChangeListener;
     this.context = context;
     this.ownedRuntime = ownedRuntime;

@@ -39,9 +39,11 @@ import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.NodeContext;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,10 @@ import org.jspecify.annotations.Nullable;
  * throw.
  */
 public final class ClientEngine {
+  // A wake-up and a packet cost many times as much as a read (journal/open-loop-batching.md).
+  private static final Duration MAX_READ_DELAY = Duration.ofNanos(1_500_000);
+  private static final Duration MAX_COMMIT_DELAY = Duration.ofMillis(5);
+
   private final NodeContext context;
   private final Clock clock;
   private final ClientCounters counters;
@@ -117,6 +123,20 @@ public final class ClientEngine {
   public void start() {
     context.execute(membershipWatcher::start);
     context.execute(nearCacheFeed::start);
+  }
+
+  /**
+   * Lets frequent, independent calls wait briefly for each other, if {@code condition} holds on
+   * their thread. A caller must call {@link #endCallDelay} before it blocks.
+   */
+  public void allowCallDelay(BooleanSupplier condition) {
+    readScheduler.enablePolling(MAX_READ_DELAY, condition);
+    commitScheduler.enablePolling(MAX_COMMIT_DELAY, condition);
+  }
+
+  public void endCallDelay() {
+    readScheduler.queue.endDelay();
+    commitScheduler.queue.endDelay();
   }
 
   /** Fails the calls in progress and all later ones, and closes the connections. */

@@ -5,20 +5,24 @@ import dev.fencecache.client.engine.loop.DeadlineQueue;
 import dev.fencecache.client.engine.routing.Peer;
 import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.flow.OpenLoopDetector;
 import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts submitted operations in batches, each of which costs one write per connection. Confined to
- * the event loop, except {@link #queue}.
+ * Starts submitted operations in batches, each of which costs one write per connection. While many
+ * independent calls arrive, it polls for them instead of being woken for each. Confined to the
+ * event loop, except {@link #queue}.
  */
 public final class OperationScheduler {
   private static final int CHUNK_SIZE = 256;
+  private static final int MIN_CALLS_PER_POLL = 4;
   private static final int MIN_PIPELINED_COUNT = 32;
   private static final int REPLIES_PER_QUEUE_CHECK = 8;
   private static final long MAX_BACKLOG_NANOS = Duration.ofMillis(250).toNanos();
@@ -33,6 +37,9 @@ public final class OperationScheduler {
   private @Nullable Map<Key, Operation> chunkReads;
   private int unfinishedCount;
   private boolean chunkScheduled;
+  private @Nullable OpenLoopDetector detector;
+  private long pollIntervalNanos;
+  private boolean pollScheduled;
 
   /** Operations beyond a total weight of {@code maxWeight} are refused with {@code limitName}. */
   public OperationScheduler(
@@ -48,6 +55,21 @@ public final class OperationScheduler {
     this.timeoutNanos = timeout.toNanos();
     Runnable takeTask = this::takeOperations;
     this.queue = new SubmissionQueue(limitName, maxWeight, () -> context.execute(takeTask));
+  }
+
+  /**
+   * Lets a call wait up to {@code maxDelay} if {@code condition} holds on its thread. Thread-safe.
+   */
+  public void enablePolling(Duration maxDelay, BooleanSupplier condition) {
+    context.execute(
+        () -> {
+          pollIntervalNanos = maxDelay.toNanos();
+          detector =
+              new OpenLoopDetector(
+                  MIN_CALLS_PER_POLL * 1e9 / (double) pollIntervalNanos,
+                  deadlines.clock.readNanos());
+          queue.allowDelay(condition);
+        });
   }
 
   public int getUnfinishedCount() {
@@ -95,7 +117,24 @@ public final class OperationScheduler {
     }
   }
 
+  private void pollQueue() {
+    pollScheduled = false;
+    takeOperations();
+  }
+
+  private void schedulePoll(OpenLoopDetector arrivals) {
+    arrivals.recordArrivals(queue.takeDelayableCallCount(), deadlines.clock.readNanos());
+    queue.setPolled(arrivals.isDelayAllowed());
+    if (arrivals.isDelayAllowed() && !pollScheduled) {
+      pollScheduled = true;
+      context.schedule(pollIntervalNanos, this::pollQueue);
+    }
+  }
+
   private void takeOperations() {
+    if (detector != null) {
+      schedulePoll(detector);
+    }
     unfinishedCount += queue.moveOperations(backlog);
     if (!chunkScheduled) {
       startChunk();

@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,10 @@ public final class SubmissionQueue {
   private final AtomicLong finishedWeight = new AtomicLong();
   private final AtomicBoolean wakeUpPending = new AtomicBoolean();
   private volatile boolean saturated;
+  private volatile BooleanSupplier callerMayWait = () -> false;
+  private volatile boolean polled;
+  // The calls that could have waited for a poll, less those whose caller then blocked.
+  private final AtomicInteger delayableCallCount = new AtomicInteger();
   private long submittedWeight;
   private boolean closed;
 
@@ -39,7 +45,13 @@ public final class SubmissionQueue {
   public void submit(List<? extends Operation> batch) {
     String refusal = tryAddOperations(batch);
     if (refusal == null) {
-      wakeEventLoop();
+      boolean delayable = callerMayWait.getAsBoolean();
+      if (delayable) {
+        delayableCallCount.incrementAndGet();
+      }
+      if (!delayable || !polled) {
+        wakeEventLoop();
+      }
       return;
     }
     for (Operation operation : batch) {
@@ -49,6 +61,32 @@ public final class SubmissionQueue {
         operation.deliverFailure(new OverloadedException(refusal, RETRY_DELAY));
       }
     }
+  }
+
+  /** Lets operations wait for a poll if {@code condition} holds on the thread that submits them. */
+  public void allowDelay(BooleanSupplier condition) {
+    callerMayWait = condition;
+  }
+
+  /** Starts the waiting operations, because a caller is about to block on one of them. */
+  public void endDelay() {
+    delayableCallCount.decrementAndGet();
+    if (polled) {
+      wakeEventLoop();
+    }
+  }
+
+  /**
+   * While the event loop polls, it is not woken. After it stops, it must take the operations once
+   * more.
+   */
+  void setPolled(boolean polled) {
+    this.polled = polled;
+  }
+
+  /** Returns the number of calls since the previous one that could have waited for a poll. */
+  int takeDelayableCallCount() {
+    return Math.max(0, delayableCallCount.getAndSet(0));
   }
 
   /** Fails the operations that have not been taken, and all later ones. */

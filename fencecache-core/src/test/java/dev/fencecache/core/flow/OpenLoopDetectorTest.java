@@ -1,0 +1,56 @@
+package dev.fencecache.core.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OpenLoopDetectorTest {
+  private static final long DURATION_NANOS = 60_000_000_000L;
+  private static final long DELAY_NANOS = 1_500_000;
+
+  private final OpenLoopDetector detector = new OpenLoopDetector(2000, 0);
+
+  @ParameterizedTest
+  @CsvSource({"1000, 0, 0", "4000, 0.85, 1", "100000, 0.85, 1"})
+  void delaysIndependentArrivalsAboveTheMinimumRate(
+      int arrivalsPerSecond, double minShare, double maxShare) {
+    var random = new SplittableRandom(1);
+    long count = 0;
+    long delayedCount = 0;
+    for (long nowNanos = 0; nowNanos < DURATION_NANOS; count++) {
+      nowNanos += (long) (random.nextExponential() * 1e9 / arrivalsPerSecond);
+      detector.recordArrivals(1, nowNanos);
+      delayedCount += detector.isDelayAllowed() ? 1 : 0;
+    }
+
+    assertThat((double) delayedCount / (double) count).isBetween(minShare, maxShare);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 100000", "16, 300000", "128, 1000000", "64, 3000000"})
+  void costsCallersThatAwaitEachReplyAtMostTwoPercent(int callerCount, long roundTripNanos) {
+    long roundCount = 0;
+    for (long nowNanos = 0; nowNanos < DURATION_NANOS; roundCount++) {
+      nowNanos += roundTripNanos + (detector.isDelayAllowed() ? DELAY_NANOS : 0);
+      detector.recordArrivals(callerCount, nowNanos);
+    }
+
+    assertThat((double) roundCount * (double) roundTripNanos / DURATION_NANOS).isGreaterThan(0.98);
+  }
+
+  @Test
+  void endsTheDelaySoonAfterTheLastArrival() {
+    long nowNanos = 0;
+    while (!detector.isDelayAllowed()) {
+      nowNanos += 100_000;
+      detector.recordArrivals(1, nowNanos);
+    }
+
+    detector.recordArrivals(0, nowNanos + 20_000_000);
+
+    assertThat(detector.isDelayAllowed()).isFalse();
+  }
+}
