@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fencecache.cli.CommandResult;
 import dev.fencecache.cli.common.ExitCodes;
+import dev.fencecache.launcher.ClusterDirectory;
 import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.config.ClusterConfig;
@@ -20,10 +21,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs the separate parts of a run over TLS. Each "machine" is a copy of the cluster's directory.
@@ -95,25 +99,52 @@ class ManyMachinesIT {
 
   @Test
   void servesValkeyWithTrackingOnPostgres() throws IOException {
+    JsonNode report = runOnPostgres("reads_only", "valkey-tracking", 1, 1);
+
+    assertThat(report.requiredAt("/phases/0/local_key_share").asDouble()).isPositive();
+    assertThat(report.requiredAt("/phases/0/counters/client/reads_total{result=hit}").asLong())
+        .isPositive();
+    assertThat(report.requiredAt("/phases/0/load_machines/0/read_request_count"))
+        .isEqualTo(report.requiredAt("/phases/0/read_request_count"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"fencecache", "none"})
+  void losesAZoneOnPostgres(String system) throws IOException {
+    JsonNode report = runOnPostgres("zone_loss", system, 2, 3);
+
+    assertThat(report.required("acknowledged_write_count").asLong()).isPositive();
+    assertThat(report.required("checked_read_count").asLong() > 0)
+        .isEqualTo(!system.equals("none"));
+    assertThat(report.requiredAt("/faults/0/targets").toString()).contains("replica-2", "client-3");
+    assertThat(Files.readString(new ClusterDirectory(root.resolve("load-a")).getConfigFile()))
+        .contains("zone-2");
+  }
+
+  private JsonNode runOnPostgres(
+      String workloadName, String system, int replicaCount, int clientCount) throws IOException {
     Map<String, List<String>> idsByMachine =
         Map.of(
             "server-a",
             List.of("primary-1", "relay-1", "cache-1"),
             "server-b",
-            List.of("primary-2", "replica-1", "cache-2"));
+            Stream.concat(
+                    Stream.of("primary-2", "cache-2"),
+                    IntStream.rangeClosed(1, replicaCount).mapToObj(number -> "replica-" + number))
+                .toList());
     List<String> machines = List.of("server-a", "server-b", "load-a");
     Path original = root.resolve("original");
     try (var _ =
         LocalCluster.create(
             original,
-            new Topology(3, 1, 1, 2, 0),
+            new Topology(3, replicaCount, 1, 2, 0),
             ClusterConfig.builder().tls(true),
             Lifetime.OWNED)) {
       runCommand(
               "workload",
               "plan",
-              "src/test/resources/workloads/reads_only.json",
-              "--system=valkey-tracking",
+              "src/test/resources/workloads/" + workloadName + ".json",
+              "--system=" + system,
               "--database=postgres",
               "--data-dir",
               original)
@@ -134,18 +165,18 @@ class ManyMachinesIT {
                                       "--output=" + locateSummary(machine)),
                                   idsByMachine.get(machine).stream())
                               .toArray())
-                      : runPart(machine))
+                      : runCommand(
+                          "workload",
+                          "generate",
+                          "--clients=1-" + clientCount,
+                          "--data-dir=" + root.resolve(machine),
+                          "--output=" + locateSummary(machine)))
           .forEach(CommandResult::assertSuccess);
     }
     checkMachine("load-a");
     mergeSummaries().assertSuccess();
 
-    JsonNode report = Json.parse(Files.readAllBytes(root.resolve("report.json")), JsonNode.class);
-    assertThat(report.requiredAt("/phases/0/local_key_share").asDouble()).isPositive();
-    assertThat(report.requiredAt("/phases/0/counters/client/reads_total{result=hit}").asLong())
-        .isPositive();
-    assertThat(report.requiredAt("/phases/0/load_machines/0/read_request_count"))
-        .isEqualTo(report.requiredAt("/phases/0/read_request_count"));
+    return Json.parse(Files.readAllBytes(root.resolve("report.json")), JsonNode.class);
   }
 
   private CommandResult startNodes(String machine) {

@@ -45,10 +45,10 @@ public enum DatabaseKind {
 
   /** Starts the planned servers behind the origins among {@code nodeIds}. */
   public DatabaseServers startServers(
-      Workload workload, Deployment deployment, List<String> nodeIds) {
+      Workload workload, Deployment deployment, List<String> nodeIds, boolean installed) {
     return this == BUILTIN
         ? new DatabaseServers() {}
-        : new MachineServers(workload, deployment, nodeIds);
+        : new MachineServers(workload, deployment, nodeIds, installed);
   }
 
   /** Returns a load generator's writer for {@code sql_share}, if the database has SQL. */

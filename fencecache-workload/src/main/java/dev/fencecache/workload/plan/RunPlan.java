@@ -10,6 +10,8 @@ import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.FileOperations;
+import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.server.admin.Json;
 import dev.fencecache.workload.format.Fault;
 import dev.fencecache.workload.format.InvalidWorkloadException;
@@ -22,6 +24,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Objects;
 
 /**
@@ -83,6 +86,7 @@ public record RunPlan(RunOptions options, long tableBytes, MemoryBudget memory) 
     }
     ClusterConfig config = configureCluster(original.config().toBuilder()).build();
     checkMembers(config);
+    config = assignZones(config);
     config =
         options
             .database()
@@ -94,6 +98,20 @@ public record RunPlan(RunOptions options, long tableBytes, MemoryBudget memory) 
     Deployment.save(original.configFile(), config);
     writeTo(dataDirectory);
     return config;
+  }
+
+  /** Puts each node into the zone in which the workload's faults expect it. */
+  private ClusterConfig assignZones(ClusterConfig config) {
+    int zoneCount = options.parseWorkload().topology().zoneCount();
+    if (zoneCount == 1) {
+      return config;
+    }
+    var members = new ArrayList<MemberConfig>();
+    for (MemberConfig member : config.members()) {
+      int index = config.getMembers(member.role()).indexOf(member);
+      members.add(member.withZone(Topology.formatZone(index % zoneCount)));
+    }
+    return config.toBuilder().members(members).build();
   }
 
   /** Throws unless {@code config} has the workload's numbers of replicas and cache nodes. */

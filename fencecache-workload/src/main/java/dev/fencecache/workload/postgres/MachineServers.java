@@ -47,7 +47,8 @@ public final class MachineServers implements DatabaseServers {
   private final Map<String, LocalServer> serversByNodeId = new ConcurrentHashMap<>();
 
   /** Starts the servers of those {@code nodeIds} that have one, and waits for the primary. */
-  public MachineServers(Workload workload, Deployment deployment, List<String> nodeIds) {
+  public MachineServers(
+      Workload workload, Deployment deployment, List<String> nodeIds, boolean installed) {
     this.deployment = deployment;
     // Deletes the data directories after Ctrl-C too.
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
@@ -57,7 +58,7 @@ public final class MachineServers implements DatabaseServers {
     }
     try {
       if (nodeIds.contains(originIds.getFirst())) {
-        startPrimary(workload, originIds);
+        startPrimary(workload, originIds, installed);
       }
       waitForPrimary();
       for (String nodeId : originIds.subList(1, originIds.size())) {
@@ -145,7 +146,7 @@ public final class MachineServers implements DatabaseServers {
         deployment.config().getMember(originId).host(), uri.getPort());
   }
 
-  private void startPrimary(Workload workload, List<String> originIds)
+  private void startPrimary(Workload workload, List<String> originIds, boolean installed)
       throws IOException, SQLException {
     ServerSizes sizes =
         ServerSizes.selectSizes(new Table(workload).computeByteCount(), /* localServerCount= */ 1);
@@ -160,11 +161,15 @@ public final class MachineServers implements DatabaseServers {
     sizes.prepareWal(server);
     startServer(originIds.getFirst(), server);
     try (Connection connection = server.openConnection()) {
-      WorkloadSchema.selectSchema(workload, true).createTables(connection, new Table(workload));
-      ServerGroup.selectFailoverMode(workload).store(connection);
+      WorkloadSchema.selectSchema(workload, installed)
+          .createTables(connection, new Table(workload));
+
       Sql.runStatements(
           connection, "CREATE TABLE barrier (id text PRIMARY KEY, value bytea NOT NULL)");
-      WorkloadTable.installTable(connection, "barrier", BARRIER_KEY_PREFIX);
+      if (installed) {
+        WorkloadTable.installTable(connection, "barrier", BARRIER_KEY_PREFIX);
+        ServerGroup.selectFailoverMode(workload).store(connection);
+      }
       Sql.runStatements(connection, "INSERT INTO barrier VALUES ('loaded', '')");
     }
   }

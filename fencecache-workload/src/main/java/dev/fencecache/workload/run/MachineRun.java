@@ -129,7 +129,7 @@ public final class MachineRun implements AutoCloseable {
   public MachineSummary runServers(List<ManagedProcess> servers, @Nullable Instant startTime)
       throws IOException {
     RunStart start;
-    try (var barrier = new StartBarrier(deployment, workload, startTime)) {
+    try (var barrier = new StartBarrier(deployment, plan.options(), startTime)) {
       start = waitForStart(barrier, servers);
     }
     return runProcesses(servers, null, start);
@@ -141,7 +141,7 @@ public final class MachineRun implements AutoCloseable {
     try (var load = createLoad(clientIndexes)) {
       List<ManagedProcess> generators;
       RunStart start;
-      try (var barrier = new StartBarrier(deployment, workload, startTime)) {
+      try (var barrier = new StartBarrier(deployment, plan.options(), startTime)) {
         barrier.waitForNodes();
         generators = List.copyOf(load.startGenerators(directory));
         start =
@@ -149,7 +149,7 @@ public final class MachineRun implements AutoCloseable {
                 barrier, generators.stream().filter(GeneratorProcess.class::isInstance).toList());
       }
       MachineSummary summary = runProcesses(generators, load, start);
-      try (var barrier = new StartBarrier(deployment, workload, null)) {
+      try (var barrier = new StartBarrier(deployment, plan.options(), null)) {
         barrier.reportFinishedClients(clientIndexes);
       }
       return summary;

@@ -9,6 +9,7 @@ import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.workload.database.DatabaseServers;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.plan.RunPlan;
+import dev.fencecache.workload.process.AbsentNode;
 import dev.fencecache.workload.process.ManagedProcess;
 import dev.fencecache.workload.report.MachineSummary;
 import dev.fencecache.workload.system.ServerAddress;
@@ -50,24 +51,33 @@ public final class ServerRun {
     try (var cluster = LocalCluster.open(dataDirectory, Lifetime.OWNED)) {
       cluster.checkNodeIds(nodeIds);
       try (DatabaseServers database =
-              plan.options().database().startServers(workload, deployment, nodeIds);
+              plan.options()
+                  .database()
+                  .startServers(workload, deployment, nodeIds, plan.options().usesOrigins());
           var machine = new MachineRun(dataDirectory, output)) {
         var servers = new ArrayList<ManagedProcess>();
         peerServers.forEach(
             address ->
                 servers.add(system.startServer(workload, plan.memory(), deployment, address)));
-        cluster.startNodes(nodeIds);
-        cluster.waitUntilServing(nodeIds, START_TIMEOUT);
-        if (nodeIds.contains(cluster.getNodeIds(Role.PRIMARY_GROUP).getFirst())) {
-          machine.loadTable(database::loadTable);
+        if (plan.options().usesOrigins()) {
+          cluster.startNodes(nodeIds);
+          cluster.waitUntilServing(nodeIds, START_TIMEOUT);
+          if (nodeIds.contains(cluster.getNodeIds(Role.PRIMARY_GROUP).getFirst())) {
+            machine.loadTable(database::loadTable);
+          }
+          machine.listNodes(cluster).forEach(node -> servers.add(database.wrapNode(node)));
+        } else {
+          nodeIds.forEach(
+              id ->
+                  servers.add(
+                      database.wrapNode(new AbsentNode(deployment.config().getMember(id)))));
         }
-        machine.listNodes(cluster).forEach(node -> servers.add(database.wrapNode(node)));
         MachineSummary summary = machine.runServers(servers, null);
         summary.writeTo(outputDirectory);
         if (nodeIds.stream()
             .map(id -> deployment.config().getMember(id).role())
             .anyMatch(Set.of(Role.PRIMARY_GROUP, Role.REPLICA)::contains)) {
-          try (var barrier = new StartBarrier(deployment, workload, null)) {
+          try (var barrier = new StartBarrier(deployment, plan.options(), null)) {
             barrier.waitForFinishedClients();
           }
         } else {

@@ -1,21 +1,15 @@
 package dev.fencecache.workload.run;
 
 import dev.fencecache.core.cluster.Role;
-import dev.fencecache.core.data.Key;
-import dev.fencecache.core.data.LogPosition;
-import dev.fencecache.core.data.SignedAnswer;
-import dev.fencecache.core.data.Write;
-import dev.fencecache.core.runtime.Permission;
-import dev.fencecache.launcher.AdminClient;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.server.admin.Json;
-import dev.fencecache.server.admin.NodeStatus;
-import dev.fencecache.transport.NettyRuntime;
-import dev.fencecache.workload.database.DatabaseClient;
-import dev.fencecache.workload.database.DatabaseServers;
+import dev.fencecache.workload.database.BarrierStore;
+import dev.fencecache.workload.database.OriginBarrierStore;
 import dev.fencecache.workload.format.Workload;
+import dev.fencecache.workload.plan.RunOptions;
+import dev.fencecache.workload.postgres.SqlBarrierStore;
 import dev.fencecache.workload.process.TargetResolver;
 import dev.fencecache.workload.system.ServerAddress;
 import java.io.IOException;
@@ -24,12 +18,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,7 +40,6 @@ final class StartBarrier implements AutoCloseable {
    */
   static final Duration LOSS_TIMEOUT = Duration.ofSeconds(30);
 
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration START_DELAY = Duration.ofSeconds(10);
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(20);
@@ -61,22 +50,22 @@ final class StartBarrier implements AutoCloseable {
   private final Workload workload;
   private final @Nullable Instant startTime;
   private final long deadlineNanos;
-  private final NettyRuntime runtime;
-  private final DatabaseClient database;
+  private final BarrierStore store;
 
   /** The value of the start row. */
   record StartTime(long uptimeMillis, long epochMillis) {}
 
   /** If {@code startTime} is not null, the run starts then, whichever machines are ready. */
-  StartBarrier(Deployment deployment, Workload workload, @Nullable Instant startTime) {
+  StartBarrier(Deployment deployment, RunOptions options, @Nullable Instant startTime) {
     this.deployment = deployment;
-    this.workload = workload;
+    this.workload = options.parseWorkload();
     this.startTime = startTime;
     this.deadlineNanos =
         System.nanoTime() + TIMEOUT.toNanos() + Math.max(0, computeStartDelay().toNanos());
-    this.runtime =
-        new NettyRuntime("barrier", deployment.createTransportSettings(Permission.COMMIT));
-    this.database = new DatabaseClient(runtime, deployment.config().toMembership());
+    this.store =
+        options.usesOrigins()
+            ? new OriginBarrierStore(deployment)
+            : new SqlBarrierStore(deployment);
   }
 
   /** Waits for the server machines, since a client treats a node that starts late as restarted. */
@@ -97,7 +86,7 @@ final class StartBarrier implements AutoCloseable {
   /** Reports that {@code processIds} are ready, and returns some seconds before the start. */
   RunStart waitForStart(List<String> processIds) throws IOException {
     if (startTime == null) {
-      writeRows(processIds, new byte[0], TIMEOUT).join();
+      store.writeRows(processIds, new byte[0], TIMEOUT).join();
     }
     if (processIds.contains(
         startTime == null ? getReference().id() : TargetResolver.formatClientId(0))) {
@@ -105,7 +94,7 @@ final class StartBarrier implements AutoCloseable {
     }
     ClockSample sample = sampleClock();
     byte[] value;
-    while ((value = readRows(List.of(START_ROW)).get(START_ROW)) == null) {
+    while ((value = store.readRows(List.of(START_ROW)).get(START_ROW)) == null) {
       waitToRetry(() -> "no machine started the run");
       if (System.nanoTime() - sample.receivedAtNanos() > SAMPLE_INTERVAL.toNanos()) {
         sample = sampleClock();
@@ -121,7 +110,8 @@ final class StartBarrier implements AutoCloseable {
 
   /** Reports that the clients need the origins no longer, unless the database is down. */
   void reportFinishedClients(List<Integer> clientIndexes) {
-    writeRows(
+    store
+        .writeRows(
             clientIndexes.stream().map(StartBarrier::formatFinishedRow).toList(),
             new byte[0],
             STOP_DELAY)
@@ -145,7 +135,7 @@ final class StartBarrier implements AutoCloseable {
 
   @Override
   public void close() {
-    runtime.close();
+    store.close();
   }
 
   private Duration computeStartDelay() {
@@ -168,7 +158,7 @@ final class StartBarrier implements AutoCloseable {
         new StartTime(
             sample.computeUptimeMillis(System.nanoTime()) + delayMillis,
             System.currentTimeMillis() + delayMillis);
-    writeRows(List.of(START_ROW), Json.formatCompact(start), TIMEOUT).join();
+    store.writeRows(List.of(START_ROW), Json.formatCompact(start), TIMEOUT).join();
   }
 
   private MemberConfig getReference() {
@@ -180,7 +170,7 @@ final class StartBarrier implements AutoCloseable {
     var missingIds = new ArrayList<>(processIds);
     while (!missingIds.isEmpty()) {
       List<String> polledIds = missingIds.stream().limit(MAX_POLLED_ROW_COUNT).toList();
-      if (missingIds.removeAll(readRows(polledIds).keySet())) {
+      if (missingIds.removeAll(store.readRows(polledIds).keySet())) {
         lastReportNanos = System.nanoTime();
       } else if (missingIds.size() < processIds.size()
           && System.nanoTime() - lastReportNanos > lossTimeout.toNanos()) {
@@ -196,53 +186,20 @@ final class StartBarrier implements AutoCloseable {
   private ClockSample sampleClock() {
     MemberConfig reference = getReference();
     var samples = new ArrayList<ClockSample>();
-    // An admin port accepts fewer connections than a run can have machines.
-    try (var adminClient = new AdminClient(deployment)) {
+    try {
       while (samples.size() < SAMPLE_COUNT) {
         long sentAtNanos = System.nanoTime();
-        Optional<NodeStatus> status = adminClient.fetchStatus(reference).join();
-        if (status.isPresent()) {
-          samples.add(new ClockSample(sentAtNanos, System.nanoTime(), status.get().uptimeMillis()));
+        OptionalLong millis = store.readClockMillis();
+        if (millis.isPresent()) {
+          samples.add(new ClockSample(sentAtNanos, System.nanoTime(), millis.getAsLong()));
         } else {
-          waitToRetry(() -> "the admin port of node=" + reference.id() + " did not answer");
+          waitToRetry(() -> "the clock of node=" + reference.id() + " could not be read");
         }
       }
+    } finally {
+      store.releaseClock();
     }
     return Collections.min(samples, Comparator.comparingLong(ClockSample::getRoundTripNanos));
-  }
-
-  private CompletableFuture<?> writeRows(List<String> names, byte[] value, Duration timeout) {
-    return database.commitWrites(
-        createKeys(names).stream().map(key -> new Write(key, value, Write.ANY_VERSION)).toList(),
-        timeout);
-  }
-
-  /** Returns the values by name, without the rows that are absent or cannot be read now. */
-  private Map<String, byte[]> readRows(List<String> names) {
-    List<@Nullable SignedAnswer> answers;
-    try {
-      LogPosition floor = database.probePrimary(REQUEST_TIMEOUT).join();
-      answers =
-          database
-              .readKeys(database.getPrimary(), createKeys(names), floor, REQUEST_TIMEOUT)
-              .join()
-              .answers();
-    } catch (CompletionException e) {
-      return Map.of();
-    }
-    var values = new HashMap<String, byte[]>();
-    for (int index = 0; index < names.size(); index++) {
-      SignedAnswer signed = answers.get(index);
-      byte[] value = signed == null ? null : signed.answer().value();
-      if (value != null) {
-        values.put(names.get(index), value);
-      }
-    }
-    return values;
-  }
-
-  private static List<Key> createKeys(List<String> names) {
-    return names.stream().map(name -> Key.of(DatabaseServers.BARRIER_KEY_PREFIX + name)).toList();
   }
 
   private void waitToRetry(Supplier<String> timeoutCause) {

@@ -31,7 +31,7 @@ public final class NoSystem implements SystemUnderTest, SystemClient {
 
   @Override
   public ClusterConfig planRemoteServers(Deployment deployment) {
-    throw new IllegalArgumentException("--system=none runs only on one machine");
+    return deployment.config();
   }
 
   @Override
