@@ -74,7 +74,7 @@ public record WalStreams(
              (extract(epoch FROM now()) * 1e6)::bigint AS start_us,
              (extract(epoch FROM clock_timestamp()) * 1e6)::bigint AS end_us,
              coalesce(host(inet_server_addr()), '') AS host, current_setting('port')::integer AS port,
-             r.pid || concat('/', extract(epoch FROM a.backend_start)) AS receiver_id, sender_host, sender_port,
+             r.pid::text || concat('/', extract(epoch FROM a.backend_start)) AS receiver_id, sender_host, sender_port,
              (extract(epoch FROM nullif(last_msg_send_time, last_msg_receipt_time)) * 1e6)::bigint AS send_us
         FROM pg_is_in_recovery() is_standby LEFT JOIN pg_stat_wal_receiver r ON is_standby
              LEFT JOIN pg_stat_get_activity(coalesce(r.pid, 0)) a ON true
