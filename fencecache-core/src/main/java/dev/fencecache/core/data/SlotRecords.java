@@ -1,6 +1,7 @@
 package dev.fencecache.core.data;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 
@@ -31,21 +32,27 @@ public record SlotRecords(long afterSequence, List<OutboxRecord> records) {
     return List.copyOf(recordsByKey.values());
   }
 
-  /** Groups {@code records}, which are all numbered writes of a range of positions, in order. */
+  /** Groups the numbered writes among {@code records} into runs of consecutive sequences. */
   public static List<SlotRecords> groupBySlot(List<OutboxRecord> records) {
-    var recordsBySlot = new LinkedHashMap<Integer, List<OutboxRecord>>();
+    var runs = new ArrayList<List<OutboxRecord>>();
+    var lastRunsBySlot = new HashMap<Integer, List<OutboxRecord>>();
     for (OutboxRecord record : records) {
-      recordsBySlot.computeIfAbsent(record.key().getSlot(), slot -> new ArrayList<>(2)).add(record);
-    }
-    var groups = new ArrayList<SlotRecords>();
-    for (List<OutboxRecord> slotRecords : recordsBySlot.values()) {
-      for (int start = 0; start < slotRecords.size(); start += MAX_WRITE_COUNT) {
-        List<OutboxRecord> writes =
-            slotRecords.subList(start, Math.min(start + MAX_WRITE_COUNT, slotRecords.size()));
-        groups.add(new SlotRecords(writes.get(0).slotSequence() - 1, selectLastWrites(writes)));
+      if (record.slotSequence() == OutboxRecord.UNNUMBERED) {
+        continue;
       }
+      List<OutboxRecord> run = lastRunsBySlot.get(record.key().getSlot());
+      if (run == null
+          || run.size() == MAX_WRITE_COUNT
+          || record.slotSequence() != run.get(0).slotSequence() + run.size()) {
+        run = new ArrayList<>(2);
+        runs.add(run);
+        lastRunsBySlot.put(record.key().getSlot(), run);
+      }
+      run.add(record);
     }
-    return groups;
+    return runs.stream()
+        .map(run -> new SlotRecords(run.get(0).slotSequence() - 1, selectLastWrites(run)))
+        .toList();
   }
 
   public int getSlot() {
