@@ -42,8 +42,8 @@ final class PlannedCommit {
 
   private static final String BEGIN_SQL =
       """
-      SELECT set_config('lock_timeout', ?, true), fencecache.begin_planned_write(%s, ?::text[], ?::uuid),
-             fencecache.use_role_settings();
+      SELECT set_config('lock_timeout', ?, true), set_config('fencecache.planned_result', '', true),
+             fencecache.begin_planned_write(%s, ?::text[]), fencecache.use_role_settings();
       """
           .formatted(ApiWrite.ROW_SQL);
 
@@ -102,7 +102,6 @@ final class PlannedCommit {
     parameters.add(Long.toString(lockTimeoutMillis));
     parameters.addAll(rowParameters);
     parameters.add(shape.fieldNames.toArray(String[]::new));
-    parameters.add(catalog.definitionId());
     parameters.add(write.address().primaryKey());
     parameters.add(write.write().value());
     parameters.add(write.write().expectedVersion());

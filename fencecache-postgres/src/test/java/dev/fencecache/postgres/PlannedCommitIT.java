@@ -56,13 +56,13 @@ class PlannedCommitIT extends PostgresFixture {
     long version = tryApply(repeated).versions()[0];
     long deletedVersion = tryApply(createWrite("product:2", null)).versions()[0];
 
-    assertThat(tryApply(superseded)).isNull();
     assertThat(tryApply(repeated)).isNull();
     assertThat(tryApply(createWrite("product:1", "{\"price\":8}", version - 1))).isNull();
     assertThat(tryApply(createWrite("product:1", "{\"price\":8}", 0))).isNull();
     assertThat(tryApply(createWrite("product:1", null, 0))).isNull();
     assertThat(tryApply(createWrite("product:2", "{\"price\":8}", deletedVersion))).isNull();
     assertThat(tryApply(createWrite("product:2", null))).isNull();
+    assertThatThrownBy(() -> tryApply(superseded)).isInstanceOf(SQLException.class);
     assertThat(origin.read("product:1").version()).isEqualTo(version);
     assertThat(origin.readText("product:2")).isNull();
   }

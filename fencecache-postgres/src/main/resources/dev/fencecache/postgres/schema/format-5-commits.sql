@@ -8,4 +8,4 @@ ALTER TYPE fencecache.api_write
 
 -- What a statement of plan_write depends on.
 CREATE TYPE fencecache.write_plan AS (
-  table_id oid, fingerprint_id uuid, input_hash numeric, runs_user_triggers boolean);
+  table_id oid, fingerprint_id uuid, input_hash numeric, runs_user_code boolean);

@@ -34,12 +34,14 @@ BEGIN
          cardinality(fencecache.list_affected_tables(c.oid)) > 1
            OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal
                          AND tgname !~ '^fencecache_(record_write|check_truncate[_0-9]*)$')
+           -- The OIDs of built-in functions have at most four digits.
+           OR fencecache.list_expressions(c.oid, '{}')::text ~ 'funcid [0-9]{5}'
     INTO plan FROM pg_class c, fencecache.hash_plan_inputs(c.oid)
    WHERE c.oid = to_regclass(concat(quote_ident(cached.schema_name), '.', quote_ident(cached.table_name)))
      AND relkind = 'r' AND NOT relhasrules
      -- The bit 1 is FOR EACH ROW, and the bits 28 are INSERT, DELETE and UPDATE.
      AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgtype & 1 = 0 AND tgtype & 28 <> 0);
-  IF NOT FOUND OR (plan.runs_user_triggers AND fencecache.has_deferrable_triggers()) THEN
+  IF NOT FOUND OR (plan.runs_user_code AND fencecache.has_deferrable_triggers()) THEN
     RETURN;
   END IF;
   IF field_names IS NULL THEN
@@ -75,56 +77,39 @@ BEGIN
   END IF;
 END $$;
 
--- Returns a row unless the write's permit or attempt is certain or likely to be refused. The row has the
--- key's writes as summarize_writes does.
-CREATE OR REPLACE FUNCTION fencecache.check_planned_write(w fencecache.api_write)
-RETURNS TABLE (cached fencecache.cached_table, history_id bigint, head_position bigint,
-               write_number bigint, write_count bigint, foreign_edit_number bigint) LANGUAGE sql STABLE AS $$
-  SELECT t, h.id, head.position, s.write_number, s.write_count, s.foreign_edit_number
-    FROM fencecache.cached_table t, (SELECT id FROM fencecache.history LIMIT 1) h,
-         (SELECT max_position, permit_floor FROM fencecache.forgotten_request LIMIT 1) f,
-         (SELECT position FROM fencecache.batch ORDER BY position DESC LIMIT 1) head,
-         fencecache.summarize_writes(w.key_prefix || w.primary_key) s
-   WHERE t.key_prefix = w.key_prefix AND w.start_position >= least(f.max_position, head.position)
-     AND (w.permit_number = -1
-          OR (w.permit_history_id = h.id AND w.permit_number > greatest(f.permit_floor, t.permit_floor)
-              AND w.permit_number >= s.foreign_edit_number AND w.permit_number % 2 = 0
-              AND w.permit_number <= pg_sequence_last_value('fencecache.write_number')))
-     AND NOT EXISTS (SELECT FROM fencecache.request r
-                      WHERE r.writer_id = w.writer_id AND r.writer_epoch > w.writer_max_epoch AND r.writer_epoch > 0)
-$$;
-
--- Enables the statement of plan_write if the write can be applied now.
-CREATE OR REPLACE FUNCTION fencecache.begin_planned_write(
-  w fencecache.api_write, field_names text[], known_definition_id uuid) RETURNS void LANGUAGE plpgsql AS $$
+-- Enables the statement of plan_write, unless the request has an outcome or its condition fails.
+CREATE OR REPLACE FUNCTION fencecache.begin_planned_write(w fencecache.api_write, field_names text[])
+RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  found_write record;
-  setting text;
+  cached record;
 BEGIN
-  SELECT * INTO found_write FROM fencecache.check_planned_write(w)
-   WHERE known_definition_id = (SELECT definition_id FROM fencecache.installation)
-     AND current_setting('default_transaction_isolation') = 'read committed'
+  SELECT key_columns, key_types, set_config('fencecache.offset_sum', version_offset::text, true),
+         set_config('fencecache.synchronous_commit', current_setting('synchronous_commit'), true)
+    INTO cached FROM fencecache.cached_table
+   WHERE key_prefix = w.key_prefix AND current_setting('default_transaction_isolation') = 'read committed'
      AND NOT EXISTS (SELECT FROM fencecache.request WHERE id = w.request_id)
      AND (NOT fencecache.has_predecessor(w) OR EXISTS (SELECT FROM fencecache.request WHERE id = w.predecessor_id))
-     AND (w.expected_version <= 0
-          OR w.expected_version = fencecache.compute_version(cached, write_number) + write_count)
-     AND (w.value IS NOT NULL OR w.expected_version <> 0);
-  setting := set_config('fencecache.planned_result', '', true);
-  IF FOUND AND fencecache.has_current_history() THEN
-    IF w.value IS NOT NULL AND (found_write.cached).value_column IS NULL AND field_names <> fencecache.list_fields(
-      (found_write.cached).key_columns, (found_write.cached).key_types, w.primary_key, w.value) THEN
+     AND fencecache.has_current_history();
+  IF NOT FOUND OR (w.value IS NULL AND w.expected_version = 0) THEN
+    RETURN;
+  ELSIF w.expected_version > 0 THEN
+    PERFORM set_config('fencecache.earlier_writes', concat(write_count, ' ', edit_number), true)
+       FROM fencecache.cached_table t, fencecache.summarize_writes(w.key_prefix || w.primary_key)
+      WHERE key_prefix = w.key_prefix AND w.expected_version = fencecache.compute_version(t, write_number) + write_count;
+    IF NOT FOUND THEN
       RETURN;
     END IF;
-    setting := set_config('fencecache.planned_result', 'pending', true)
-      || set_config('fencecache.offset_sum', (found_write.cached).version_offset::text, true)
-      || set_config('fencecache.earlier_writes', concat(found_write.write_count, ' ', found_write.foreign_edit_number), true)
-      || set_config('fencecache.synchronous_commit', current_setting('synchronous_commit'), true);
-    PERFORM fencecache.apply_role_settings();
   END IF;
+  IF field_names && cached.key_columns::text[] COLLATE "default" THEN
+    PERFORM fencecache.list_fields(cached.key_columns, cached.key_types, w.primary_key, w.value);
+  END IF;
+  PERFORM set_config('fencecache.planned_result', 'pending', true), fencecache.apply_role_settings();
 END $$;
 
 -- Records the outcome of a write that the statement of plan_write has applied, and returns it as
--- CommitStatement.java reads it. Returns no row if the transaction has changed nothing.
+-- CommitStatement.java reads it. Returns no row if the transaction has changed nothing. It has the
+-- checks of list_late_transactions, list_refused_permits and require_current_tables in one query, because
+-- starting a query costs more than running it.
 CREATE OR REPLACE FUNCTION fencecache.finish_planned_write(
   w fencecache.api_write, plan fencecache.write_plan, known_definition_id uuid, max_key_count integer)
 RETURNS TABLE (outcome text, write_ids bigint[], versions bigint[], has_same_values boolean, detail text,
@@ -132,67 +117,77 @@ RETURNS TABLE (outcome text, write_ids bigint[], versions bigint[], has_same_val
 LANGUAGE plpgsql AS $$
 DECLARE
   own_key CONSTANT text := w.key_prefix || w.primary_key;
-  result CONSTANT text := current_setting('fencecache.planned_result');
   own record;
   setting text;
 BEGIN
-  setting := set_config('DateStyle', 'ISO', true);  -- The driver depends on it.
-  IF result IN ('', 'pending') THEN
-    IF pg_current_xact_id_if_assigned() IS NULL THEN
-      RETURN;
+  IF current_setting('fencecache.planned_result') IN ('', 'pending') THEN
+    IF pg_current_xact_id_if_assigned() IS NOT NULL THEN
+      RAISE serialization_failure USING MESSAGE = 'a trigger or a concurrent write has replaced the planned write';
     END IF;
-    RAISE serialization_failure USING MESSAGE = 'a trigger or a concurrent write has replaced the planned write';
+    SET LOCAL DateStyle = ISO;
+    RETURN;
   END IF;
-  FOR attempt IN 1 .. 2 LOOP
-    SELECT array_agg(key) AS keys, count(*) FILTER (WHERE key = own_key) AS write_count,
+  LOOP
+    SELECT (array_agg(key))[:max_key_count] AS keys, count(*) FILTER (WHERE key = own_key) AS write_count,
            max(write_id) FILTER (WHERE key = own_key) AS write_id, bool_or(key <> own_key AND NOT is_view) AS has_others
-      INTO own FROM (SELECT * FROM fencecache.outbox WHERE transaction_id = pg_current_xact_id() LIMIT max_key_count) o;
-    IF cardinality(own.keys) = max_key_count THEN
-      SELECT own.keys, count(*) AS write_count, max(write_id) AS write_id, true AS has_others
-        INTO own FROM fencecache.outbox WHERE transaction_id = pg_current_xact_id() AND key = own_key;
-    END IF;
+      INTO own FROM fencecache.outbox WHERE transaction_id = pg_current_xact_id();
     EXIT WHEN own.write_count > 0;
     PERFORM fencecache.record_unchanged_row(t, w.primary_key, w.value IS NULL)
        FROM fencecache.cached_table t WHERE key_prefix = w.key_prefix;
+    IF NOT FOUND THEN
+      RAISE serialization_failure USING MESSAGE = 'the set of cached tables has changed';
+    END IF;
+    has_unrecorded_keys := fencecache.has_unrecorded_keys();
   END LOOP;
-  keys := own.keys;
-  has_unrecorded_keys := fencecache.has_unrecorded_keys();
   IF w.permit_number <> -1 THEN
     UPDATE fencecache.outbox SET permit_number = w.permit_number
      WHERE transaction_id = pg_current_xact_id() AND NOT is_view;
-    IF (own.has_others AND fencecache.has_superseded_indirect_write(ARRAY[w]))
-       OR (has_unrecorded_keys AND fencecache.has_superseded_bulk_write(w.permit_number)) THEN
+  END IF;
+  IF plan.runs_user_code OR own.has_others THEN
+    has_unrecorded_keys := fencecache.has_unrecorded_keys();
+    IF fencecache.has_deferrable_triggers() AND plan.runs_user_code THEN
+      RAISE serialization_failure USING MESSAGE = 'a deferrable trigger was created after the plan';
+    ELSIF w.permit_number <> -1 AND (
+            (own.has_others AND fencecache.has_superseded_indirect_write(ARRAY[w]))
+            OR (has_unrecorded_keys AND fencecache.has_superseded_bulk_write(w.permit_number))) THEN
       RAISE SQLSTATE '40F01' USING MESSAGE = 'a trigger or cascade wrote a row that has a later edit';
     END IF;
   END IF;
-  PERFORM fencecache.require_current_tables(known_definition_id, ARRAY[w.key_prefix]);
+  PERFORM fencecache.pin_version_offsets(ARRAY[w.key_prefix]);
 
-  WITH checked AS (
-    SELECT c.*, fencecache.compute_version(cached, write_number) + write_count AS version
-      FROM fencecache.check_planned_write(w) c
-     WHERE (cached).fingerprint_id = plan.fingerprint_id
-       AND plan.input_hash = (SELECT input_hash FROM fencecache.hash_plan_inputs(plan.table_id))
-       AND NOT (plan.runs_user_triggers AND fencecache.has_deferrable_triggers())
-       -- The condition was compared before the row was locked.
-       AND (w.expected_version <= 0 OR current_setting('fencecache.earlier_writes')
-                                       = concat(write_count - own.write_count, ' ', foreign_edit_number))),
-  inserted AS (
-    INSERT INTO fencecache.request AS r (id, expires_at, digest, write_numbers, versions, position, writer_id,
-                                         writer_epoch, write_ids, write_counts, permit_number)
-    SELECT w.request_id, clock_timestamp() + w.request_retention, w.request_digest, ARRAY[write_number],
-           ARRAY[version], head_position + 1, w.writer_id, w.writer_epoch, ARRAY[own.write_id], ARRAY[write_count],
-           nullif(w.permit_number, -1)
-      FROM checked ON CONFLICT DO NOTHING RETURNING r.write_ids, r.versions)
-  SELECT inserted.write_ids, inserted.versions, checked.history_id INTO write_ids, versions, history_id
-    FROM inserted, checked;
+  INSERT INTO fencecache.request AS r (id, expires_at, digest, write_numbers, versions, position, writer_id,
+                                       writer_epoch, write_ids, write_counts, permit_number)
+  SELECT w.request_id, clock_timestamp() + w.request_retention, w.request_digest, ARRAY[s.write_number],
+         ARRAY[fencecache.compute_version(t, s.write_number) + s.write_count], head.position + 1, w.writer_id,
+         w.writer_epoch, ARRAY[own.write_id], ARRAY[s.write_count], nullif(w.permit_number, -1)
+    FROM fencecache.cached_table t, (SELECT max_position, permit_floor FROM fencecache.forgotten_request LIMIT 1) f,
+         (SELECT position FROM fencecache.batch ORDER BY position DESC LIMIT 1) head,
+         fencecache.summarize_writes(own_key) s
+   WHERE t.key_prefix = w.key_prefix AND t.fingerprint_id = plan.fingerprint_id AND fencecache.is_tracked(t)
+     AND t.version_offset = current_setting('fencecache.offset_sum')::bigint
+     AND plan.input_hash = (SELECT input_hash FROM fencecache.hash_plan_inputs(plan.table_id))
+     AND known_definition_id = (SELECT definition_id FROM fencecache.installation)
+     AND w.start_position >= least(f.max_position, head.position)
+     AND NOT EXISTS (SELECT FROM fencecache.request
+                      WHERE writer_id = w.writer_id AND writer_epoch > w.writer_max_epoch AND writer_epoch > 0)
+     AND (w.permit_number = -1
+          OR (w.permit_history_id = (SELECT id FROM fencecache.history) AND w.permit_number % 2 = 0
+              AND w.permit_number > greatest(f.permit_floor, t.permit_floor, s.foreign_edit_number - 1)
+              AND w.permit_number <= pg_sequence_last_value('fencecache.write_number')))
+     -- The condition was compared before the row was locked.
+     AND (w.expected_version <= 0 OR current_setting('fencecache.earlier_writes', true)
+                                     = concat(s.write_count - own.write_count, ' ', s.foreign_edit_number))
+  ON CONFLICT DO NOTHING
+  RETURNING 'APPLIED', r.write_ids, r.versions, own.keys, (SELECT id FROM fencecache.history),
+            current_setting('fencecache.planned_result') = 'exact' AND own.write_count = 1,
+            concat(current_setting('fencecache.table_markers', true)),
+            concat(set_config('DateStyle', 'ISO', true),  -- The driver depends on it.
+                   -- The round that precedes the receipt flushes this commit too.
+                   fencecache.set_commit_durability(
+                     CASE WHEN current_setting('synchronous_standby_names') = '' THEN 'off' END))
+       INTO outcome, write_ids, versions, keys, history_id, has_same_values, table_markers, setting;
   IF NOT FOUND THEN
-    RAISE SQLSTATE '40F01' USING MESSAGE = 'the row, the request or the table changed during the commit';
+    RAISE SQLSTATE '40F01' USING MESSAGE = 'the planned write is refused, or its row or table has changed';
   END IF;
-  outcome := 'APPLIED';
-  has_same_values := result = 'exact' AND own.write_count = 1;
-  table_markers := concat(current_setting('fencecache.table_markers', true));
-  -- The round that precedes the receipt flushes this commit too.
-  setting := fencecache.set_commit_durability(
-    CASE WHEN current_setting('synchronous_standby_names') = '' THEN 'off' END);
   RETURN NEXT;
 END $$;
