@@ -17,6 +17,7 @@ require_linters() {
   require_command flake8 flake8
   require_command mypy mypy
   require_npm_packages tools/eslint
+  require_npm_packages clients/node
 }
 
 require_python_modules() {
@@ -42,6 +43,8 @@ require_test_programs() {
   require_python_modules
   /usr/bin/python3 -c 'import etcd' 2>/dev/null || install_packages python3-etcd
   require_valkey
+  require_python_client_environment
+  require_npm_packages clients/node
   require_npm_packages fencecache-cli/src/test/redis-clients
   require_npm_packages tools/example-tests/src/test/recipes
 }
@@ -55,6 +58,19 @@ require_valkey() {
     micromamba create -q -y -p "$prefix" -c conda-forge valkey-server >&2
   else
     install_packages valkey-server
+  fi
+}
+
+# Debian 12's Django is older than the Python package supports.
+require_python_client_environment() {
+  local prefix=${project_directory:?}/.tools/python-client
+  if [[ -x $prefix/bin/pytest ]]; then
+    return
+  elif command -v micromamba >/dev/null; then
+    micromamba create -q -y -p "$prefix" -c conda-forge python=3.12 django=5.2 redis-py psycopg pytest pip setuptools >&2
+  else
+    python3 -m venv "$prefix"
+    "$prefix/bin/pip" install --quiet 'django==5.2.*' redis 'psycopg[binary]' 'setuptools>=77' pytest
   fi
 }
 

@@ -4,7 +4,7 @@
 # Prints the source files that match the arguments of find, each followed by a null character.
 find_sources() {
   find . \( -name .git -o -name .tools -o -name .fencecache -o -name target -o -name node_modules \
-    -o -path ./out \) -prune -o -type f \( "$@" \) -print0
+    -o -path ./out -o -path ./clients/node/dist \) -prune -o -type f \( "$@" \) -print0
 }
 
 # Runs Maven with arguments $2... in a new copy of the sources, target/$1. It compiles every class

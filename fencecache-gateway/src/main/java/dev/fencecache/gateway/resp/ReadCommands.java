@@ -27,8 +27,11 @@ final class ReadCommands {
           new RespOperation.Read(
               request.takeKeys(), ReadParameters.EXISTS, ReadCommands::writeRowCount);
       case "DB.GET" -> translateVersionedGet(request);
-      case "DB.TOKEN" -> translateTokenRequest(request, ReadParameters.DEFAULT);
-      case "DB.SYNC" -> translateTokenRequest(request, ReadParameters.SYNC);
+      case "DB.TOKEN" -> {
+        request.checkRemainingCount(0, 0);
+        yield createTokenRead(ReadParameters.DEFAULT);
+      }
+      case "DB.SYNC" -> translateSync(request);
       default -> null;
     };
   }
@@ -40,9 +43,25 @@ final class ReadCommands {
         (writer, read) -> writer.writeBulkString(read.getRead(0).getAnswer().value()));
   }
 
-  private static RespOperation translateTokenRequest(
-      RespRequest request, ReadParameters parameters) {
-    request.checkRemainingCount(0, 0);
+  private static RespOperation translateSync(RespRequest request) {
+    String token = null;
+    while (request.hasArgument()) {
+      String option = request.takeKeyword();
+      if (!option.equals("TOKEN")) {
+        throw request.rejectOption(option);
+      }
+      token = request.takeText();
+    }
+    return createTokenRead(
+        new ReadParameters(
+            ReadParameters.SYNC.maxStalenessNanos(),
+            /* primaryOnly= */ false,
+            token,
+            /* syncsConnection= */ true,
+            /* omitsValues= */ false));
+  }
+
+  private static RespOperation createTokenRead(ReadParameters parameters) {
     return new RespOperation.Read(
         List.of(), parameters, (writer, read) -> writer.writeText(read.exportToken()));
   }

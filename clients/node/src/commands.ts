@@ -1,0 +1,135 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { isInteger, parse } from "lossless-json";
+import type { Command, Reply } from "./connection.js";
+import { IndeterminateError, OverloadedError, UnavailableError } from "./errors.js";
+import { formatKey, type KeyPart } from "./keys.js";
+
+/** An answer. An absent row has the value null and the version 0. */
+export interface Row {
+  value: Buffer | null;
+  version: bigint;
+  ageMs: number;
+}
+
+export interface ReadOptions {
+  maxStalenessMs?: number;
+  primary?: boolean;
+}
+
+/** `ifVersion: 0n` requires that the row is absent. */
+export type Write = ({ put: string; value: string | Buffer } | { delete: string }) & { ifVersion?: bigint };
+
+export interface View<Key extends KeyPart[], Value> {
+  get(...key: Key): Promise<Value | null>;
+  getMany(keys: Key[]): Promise<(Value | null)[]>;
+}
+
+const RESEND_DELAY_MS = 100;
+
+/** The calls of a client and of a session. */
+export abstract class Commands {
+  protected constructor(protected readonly commitTimeoutMs: number) {}
+
+  protected abstract readValues(keys: string[]): Promise<(Buffer | null)[]>;
+  protected abstract runRead(command: Command): Promise<Reply>;
+  protected abstract drawPermit(): Promise<Reply>;
+  protected abstract runCommit(command: Command): Promise<Reply>;
+
+  /** Returns the object in whose session the current call runs. */
+  protected getTarget(): Commands {
+    return this;
+  }
+
+  /** Returns the row's value, or null if there is no such row. */
+  async get(key: string): Promise<Buffer | null> {
+    return (await this.getTarget().readValues([key]))[0];
+  }
+
+  /** Returns a value or null for each key, after one round trip. It fails if any key fails. */
+  async getMany(keys: string[]): Promise<(Buffer | null)[]> {
+    return keys.length === 0 ? [] : this.getTarget().readValues(keys);
+  }
+
+  /** Like `get`, with the value parsed. An integer beyond 2^53 becomes a bigint. */
+  async getJson<Value = unknown>(key: string): Promise<Value | null> {
+    return parseJson(await this.get(key));
+  }
+
+  async getManyJson<Value = unknown>(keys: string[]): Promise<(Value | null)[]> {
+    return (await this.getMany(keys)).map((value) => parseJson<Value>(value));
+  }
+
+  /** Returns typed reads of the table or view `name`. It makes no call. */
+  getView<Key extends KeyPart[] = KeyPart[], Value = unknown>(name: string): View<Key, Value> {
+    return {
+      get: async (...key) => this.getJson(formatKey(name, ...key)),
+      getMany: async (keys) => this.getManyJson(keys.map((key) => formatKey(name, ...key))),
+    };
+  }
+
+  async getRow(key: string, { maxStalenessMs, primary }: ReadOptions = {}): Promise<Row> {
+    const command: Command = ["DB.GET", key];
+    if (maxStalenessMs !== undefined) {
+      command.push("MAXSTALE", String(maxStalenessMs));
+    }
+    if (primary) {
+      command.push("PRIMARY");
+    }
+    const [value, version, ageMs] = (await this.getTarget().runRead(command)) as [Buffer | null, string, string];
+    return { value, version: BigInt(version), ageMs: Number(ageMs) };
+  }
+
+  /** Commits a value and returns its version. */
+  async put(key: string, value: string | Buffer, options: { ifVersion?: bigint } = {}): Promise<bigint> {
+    return (await this.commit([{ put: key, value, ...options }]))[0];
+  }
+
+  async delete(key: string, options: { ifVersion?: bigint } = {}): Promise<bigint> {
+    return (await this.commit([{ delete: key, ...options }]))[0];
+  }
+
+  /**
+   * Commits all writes or none, and returns their versions. It draws a permit, and resends the writes under it for up
+   * to `commitTimeoutMs`. Pass the `permit` of an IndeterminateError to continue that commit.
+   */
+  async commit(writes: Write[], { permit }: { permit?: string } = {}): Promise<bigint[]> {
+    const operands = writes.flatMap(listOperands);
+    const deadline = performance.now() + this.commitTimeoutMs;
+    let mayHaveCommitted = permit !== undefined;
+    for (;;) {
+      try {
+        permit ??= String(await this.getTarget().drawPermit());
+        return ((await this.getTarget().runCommit(["DB.COMMIT", permit, ...operands])) as string[]).map(BigInt);
+      } catch (error) {
+        const isRefused = error instanceof OverloadedError;
+        if (!(isRefused || error instanceof IndeterminateError || error instanceof UnavailableError)) {
+          throw error;
+        }
+        mayHaveCommitted ||= permit !== undefined && !isRefused;
+        const delayMs = isRefused ? error.retryAfterMs : RESEND_DELAY_MS;
+        if (performance.now() + delayMs >= deadline) {
+          const message = `the outcome of permit=${permit} is unknown: ${error.message}`;
+          throw mayHaveCommitted ? Object.assign(new IndeterminateError(message, { cause: error }), { permit }) : error;
+        }
+        await sleep(delayMs);
+      }
+    }
+  }
+}
+
+function listOperands(write: Write): (string | Buffer)[] {
+  if ("put" in write && typeof write.value !== "string" && !Buffer.isBuffer(write.value)) {
+    throw new TypeError(`the value of key=${write.put} must be a string or a Buffer`);
+  }
+  const operands = "put" in write ? ["PUT", write.put, write.value] : ["DELETE", write.delete];
+  return write.ifVersion === undefined ? operands : [...operands, "IFVERSION", String(write.ifVersion)];
+}
+
+function parseJson<Value>(value: Buffer | null): Value | null {
+  return value === null ? null : (parse(value.toString(), null, parseNumber) as Value);
+}
+
+function parseNumber(text: string): number | bigint {
+  const value = Number(text);
+  return Number.isSafeInteger(value) || !isInteger(text) ? value : BigInt(text);
+}

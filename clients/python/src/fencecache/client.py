@@ -1,0 +1,232 @@
+"""Reads, commits and sessions over redis-py."""
+
+import json
+import threading
+import time
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from decimal import Decimal
+from os import PathLike
+from pathlib import Path
+from typing import Any
+
+import redis
+from redis.backoff import NoBackoff
+from redis.retry import Retry
+
+from .errors import FenceCacheError, IndeterminateError, OverloadedError, UnavailableError, translate_error
+from .writes import Argument, Delete, Put, list_arguments
+
+Command = list[Argument]
+
+MAX_READ_KEY_COUNT = 1000
+# The gateway answers or refuses within 3 s.
+SOCKET_TIMEOUT_S = 4.0
+CONNECT_TIMEOUT_S = 1.0
+RESEND_DELAY_S = 0.1
+_JSON_DECODER = json.JSONDecoder(parse_float=Decimal)
+
+
+@dataclass(frozen=True)
+class Row:
+    """An answer. An absent row has the value None and the version 0."""
+
+    value: bytes | None
+    version: int
+    age_ms: int
+
+
+def parse_json(value: bytes | None) -> Any:
+    return None if value is None else _JSON_DECODER.decode(value.decode())
+
+
+class Client:
+    """Calls a gateway in the gateway's own session. It may be shared by threads, and survives a fork."""
+
+    def __init__(self, connection: redis.Redis, commit_timeout_s: float = 10) -> None:
+        if connection.get_encoder().decode_responses:
+            raise ValueError("connection must have decode_responses=False, because values are bytes")
+        self._connection = connection
+        self._commit_timeout_s = commit_timeout_s
+
+    @staticmethod
+    def from_url(
+        url: str, credential_file: str | PathLike[str] | None = None, commit_timeout_s: float = 10, **options: Any
+    ) -> "Client":
+        """Connects on first use to a `redis://`, `rediss://` or `unix://` URL. `options` go to redis-py."""
+        defaults: dict[str, Any] = {
+            "socket_timeout": SOCKET_TIMEOUT_S,
+            "socket_connect_timeout": CONNECT_TIMEOUT_S,
+            # Replaces a pooled connection that a restarted gateway has closed.
+            "retry": Retry(NoBackoff(), 1, supported_errors=(redis.ConnectionError,)),
+            "retry_on_error": [redis.ConnectionError],
+        }
+        if credential_file is not None:
+            defaults["password"] = Path(credential_file).read_text(encoding="utf-8-sig").strip()
+        return Client(redis.Redis.from_url(url, **defaults | options), commit_timeout_s)
+
+    def open_session(self, token: str | None = None) -> "Session":
+        """Continues the session of `token`, or begins one. It makes no call."""
+        return Session(self._connection, self._commit_timeout_s, token)
+
+    def get(self, key: str) -> bytes | None:
+        """Returns the row's value, or None if there is no such row."""
+        return self._read_values([key])[0]
+
+    def get_many(self, keys: Iterable[str]) -> dict[str, bytes]:
+        """Returns the rows that exist, in the order of `keys`, after one round trip. It fails if any key fails."""
+        if isinstance(keys, str):
+            raise TypeError(f"keys={keys!r} must be a collection of keys")
+        distinct_keys = list(dict.fromkeys(keys))
+        values = self._read_values(distinct_keys) if distinct_keys else []
+        return {key: value for key, value in zip(distinct_keys, values) if value is not None}
+
+    def get_json(self, key: str) -> Any:
+        """Like `get`, with the value parsed. A number with a fraction becomes a Decimal."""
+        return parse_json(self.get(key))
+
+    def get_many_json(self, keys: Iterable[str]) -> dict[str, Any]:
+        return {key: parse_json(value) for key, value in self.get_many(keys).items()}
+
+    def get_row(self, key: str, *, max_staleness_ms: int | None = None, primary: bool = False) -> Row:
+        command: Command = ["DB.GET", key]
+        if max_staleness_ms is not None:
+            command += ["MAXSTALE", max_staleness_ms]
+        if primary:
+            command.append("PRIMARY")
+        return Row(*self._run_reads([command])[0][:3])
+
+    def put(self, key: str, value: str | bytes, *, if_version: int | None = None) -> int:
+        """Commits a value and returns its version."""
+        return self.commit([Put(key, value, if_version)])[0]
+
+    def delete(self, key: str, *, if_version: int | None = None) -> int:
+        return self.commit([Delete(key, if_version)])[0]
+
+    def commit(self, writes: Sequence[Put | Delete], *, permit: str | None = None) -> list[int]:
+        """Commits all writes or none, and returns their versions.
+
+        It draws a permit, and resends the writes under it for up to `commit_timeout_s`. Pass the `permit` of an
+        IndeterminateError to continue that commit.
+        """
+        arguments = [argument for write in writes for argument in list_arguments(write)]
+        deadline = time.monotonic() + self._commit_timeout_s
+        may_have_committed = permit is not None
+        while True:
+            try:
+                permit = permit or self._run_commands([["DB.PERMIT"]])[0].decode()
+                return self._run_commit(["DB.COMMIT", permit, *arguments])
+            except (IndeterminateError, OverloadedError, UnavailableError) as error:
+                is_refused = isinstance(error, OverloadedError)
+                may_have_committed |= permit is not None and not is_refused
+                delay_s = error.retry_after_s if isinstance(error, OverloadedError) else RESEND_DELAY_S
+                if time.monotonic() + delay_s < deadline:
+                    time.sleep(delay_s)
+                    continue
+                if not may_have_committed:
+                    raise
+                unknown_outcome = IndeterminateError(f"the outcome of permit={permit} is unknown: {error}")
+                unknown_outcome.permit = permit
+                raise unknown_outcome from error
+
+    def close(self) -> None:
+        """Closes the connections, which the client's sessions share."""
+        self._connection.connection_pool.disconnect()
+
+    def _read_values(self, keys: list[str]) -> list[bytes | None]:
+        starts = range(0, len(keys), MAX_READ_KEY_COUNT)
+        replies = self._run_reads([["MGET", *keys[start:start + MAX_READ_KEY_COUNT]] for start in starts])
+        return [value for reply in replies for value in reply]
+
+    def _run_reads(self, commands: list[Command]) -> list[Any]:
+        return self._run_commands(commands)
+
+    def _run_commit(self, command: Command) -> list[int]:
+        return list(self._run_commands([command])[0])
+
+    def _run_commands(self, commands: list[Command]) -> list[Any]:
+        return check_replies(self._send_commands(commands))
+
+    def _send_commands(self, commands: list[Command]) -> list[Any]:
+        """Sends the commands on one connection, and returns a reply or a FenceCacheError for each."""
+        try:
+            if len(commands) == 1:
+                return [self._connection.execute_command(*commands[0])]
+            pipeline = self._connection.pipeline(transaction=False)
+            for command in commands:
+                pipeline.execute_command(*command)
+            replies = pipeline.execute(raise_on_error=False)
+        except redis.DataError as error:
+            raise TypeError(str(error)) from error
+        except redis.RedisError as error:
+            raise translate_error(error) from error
+        return [translate_error(reply) if isinstance(reply, Exception) else reply for reply in replies]
+
+
+class Session(Client):
+    """Reads its own writes and never goes backward, through any gateway. Its calls run one at a time."""
+
+    def __init__(self, connection: redis.Redis, commit_timeout_s: float, token: str | None) -> None:
+        super().__init__(connection, commit_timeout_s)
+        self._lock = threading.Lock()
+        self._token = token
+        # Whether the session may have made a commit that its token does not cover.
+        self._needs_sync = False
+
+    @property
+    def latest_token(self) -> str | None:
+        """The token of the last successful call. Unlike `export_token`, it may lack a later commit."""
+        return self._token
+
+    def record_database_commit(self) -> None:
+        """Makes the session's later reads reflect a completed commit in plain SQL. It makes no call."""
+        with self._lock:
+            self._needs_sync = True
+
+    def export_token(self) -> str:
+        """Returns a token for all that the session has written, recorded and read."""
+        with self._lock:
+            if self._token is not None and not self._needs_sync:
+                return self._token
+            token: str = self._run_commands([self._add_token(["DB.SYNC"])])[0].decode()
+            self._token = token
+            self._needs_sync = False
+            return token
+
+    def discard_token(self) -> None:
+        """Continues from the database's current state, after a HistoryChangedError or an InvalidTokenError."""
+        with self._lock:
+            self._token = None
+            self._needs_sync = True
+
+    def _read_values(self, keys: list[str]) -> list[bytes | None]:
+        return [reply[0] for reply in self._run_reads([["DB.GET", key] for key in keys])]
+
+    def _run_reads(self, commands: list[Command]) -> list[Any]:
+        with self._lock:
+            sync: list[Command] = [["DB.SYNC"]] if self._needs_sync else []
+            *replies, token = self._run_commands([*sync, *map(self._add_token, commands), ["DB.TOKEN"]])
+            self._token = token.decode()
+            self._needs_sync = False
+            return replies[len(sync):]
+
+    def _run_commit(self, command: Command) -> list[int]:
+        with self._lock:
+            needed_sync, self._needs_sync = self._needs_sync, True
+            reply, token = self._send_commands([self._add_token(command), ["DB.TOKEN"]])
+            check_replies([reply])
+            # The commit has succeeded even if its token is unavailable.
+            if not isinstance(token, FenceCacheError):
+                self._token = token.decode()
+                self._needs_sync = needed_sync
+            return list(reply)
+
+    def _add_token(self, command: Command) -> Command:
+        return command if self._token is None else [*command, "TOKEN", self._token]
+
+
+def check_replies(replies: list[Any]) -> list[Any]:
+    for reply in replies:
+        if isinstance(reply, FenceCacheError):
+            raise reply
+    return replies

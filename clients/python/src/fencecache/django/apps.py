@@ -1,0 +1,14 @@
+from django.apps import AppConfig
+from django.core import checks
+from django.utils.module_loading import autodiscover_modules
+
+from .views import check_views
+
+
+class FenceCacheConfig(AppConfig):  # type: ignore[misc]
+    name = "fencecache.django"
+    label = "fencecache"
+
+    def ready(self) -> None:
+        autodiscover_modules("cache_views")
+        checks.register(check_views)

@@ -1,0 +1,1 @@
+"""A Django project with one application, which the tests serve."""

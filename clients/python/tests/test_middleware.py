@@ -1,0 +1,69 @@
+from uuid import uuid4
+
+import psycopg
+import pytest
+from django.db import connection
+from django.test import Client as Browser
+from django.test.utils import CaptureQueriesContext, override_settings
+from proxy import reserve_closed_port
+from shop.models import Product
+
+from fencecache.django import get_client
+from fencecache.django.reading import FALLBACK_LOCK_CLASS
+
+
+@pytest.fixture(name="path")
+def create_product() -> str:
+    """Returns the path of a product that the gateway serves."""
+    product = Product.objects.create(slug=str(uuid4()), title="first", price=1)
+    get_client().get_row(f"product_page:{product.pk}", max_staleness_ms=0)
+    return f"/{product.pk}"
+
+
+def test_sets_no_cookie_for_reader(path: str) -> None:
+    response = Browser().get(path)
+    assert (response.content, dict(response.cookies), response.get("Cache-Control")) == (b"first", {}, None)
+
+
+@pytest.mark.parametrize("method", ["POST", "GET"])
+def test_shows_own_edit_from_the_cache(path: str, method: str) -> None:
+    browser = Browser()
+    for index in range(30):
+        browser.generic(method, f"{path}/rename/{index}")
+        with CaptureQueriesContext(connection) as queries:
+            assert browser.get(path).content.decode() == str(index)
+        assert list(queries) == []
+    assert set(browser.cookies) == {"fencecache_session", "fencecache_writing"}
+
+
+def test_shows_edit_inside_its_request_and_transaction(path: str) -> None:
+    for index in range(10):
+        assert Browser().post(f"{path}/rename-and-read/{index}").content.decode() == f"{index} {index}"
+
+
+def test_replaces_forged_token(path: str) -> None:
+    browser = Browser()
+    browser.cookies["fencecache_session"] = "forged"
+    assert browser.get(path).content == b"first"
+    assert browser.cookies["fencecache_session"].value not in {"forged", ""}
+
+
+def test_writes_and_refuses_reads_without_the_cache(path: str) -> None:
+    browser = Browser()
+    with reserve_closed_port() as url, override_settings(FENCECACHE={"URL": url}):
+        assert browser.post(f"{path}/rename/second").status_code == 200
+        response = browser.get(path)
+        assert (response.status_code, response["Retry-After"]) == (503, "1")
+    assert browser.get(path).content == b"second"
+
+
+def test_limits_fallback_across_processes(path: str) -> None:
+    with (
+        reserve_closed_port() as url,
+        override_settings(FENCECACHE={"URL": url, "MAX_FALLBACK_READS": 2}),
+        psycopg.connect("host=127.0.0.1 user=postgres") as other_process,
+    ):
+        other_process.execute("SELECT pg_advisory_xact_lock(%s, 1)", [FALLBACK_LOCK_CLASS])
+        assert [Browser().get(path).content for _ in range(3)] == [b"first"] * 3
+        other_process.execute("SELECT pg_advisory_xact_lock(%s, 2)", [FALLBACK_LOCK_CLASS])
+        assert Browser().get(path).status_code == 503

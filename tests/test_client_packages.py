@@ -1,0 +1,59 @@
+"""Builds the Python and Node packages, installs them outside the checkout, and runs their tests on a cluster."""
+
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+from harness import FENCECACHE, Cluster, Database
+
+PROJECT_DIRECTORY = FENCECACHE.parent
+PYTHON = PROJECT_DIRECTORY / ".tools/python-client/bin/python"
+
+
+def run_program(directory: Path, environment: dict[str, str], *command: object) -> None:
+    subprocess.run(list(map(str, command)), cwd=directory, env=os.environ | environment, check=True, timeout=900)
+
+
+def describe_gateway(cluster: Cluster) -> dict[str, str]:
+    return {
+        "GATEWAY_URL": f"redis://127.0.0.1:{cluster.list_nodes('gateway')[0]['resp_port']}",
+        "CREDENTIAL_FILE": str(cluster.directory / "secrets/commit.credential"),
+    }
+
+
+def test_python_package(directory: Path, database: Database, cluster: Cluster) -> None:
+    source = Path(shutil.copytree(PROJECT_DIRECTORY / "clients/python", directory / "source"))
+    site = directory / "site"
+    pip_options = ["--quiet", "--no-index", "--no-deps", "--no-build-isolation"]
+    run_program(directory, {}, PYTHON, "-m", "pip", "install", *pip_options, "--target", site, source)
+    environment = {
+        "DJANGO_SETTINGS_MODULE": "shop.settings",
+        "PGPORT": str(database.port),
+        "PYTHONPATH": f"{site}:{source / 'tests'}",
+    }
+    manage = [PYTHON, "-m", "django"]
+    run_program(directory, environment, *manage, "migrate", "--run-syncdb")
+    run_program(directory, environment, *manage, "fencecache", "--program", FENCECACHE, "install")
+    database.serve_table("shop_note", cluster)
+    run_program(directory, environment, *manage, "fencecache", "--program", FENCECACHE, "check")
+
+    run_program(source, environment | describe_gateway(cluster), PYTHON, "-m", "pytest", "--tb=short", "tests")
+
+
+def test_node_package(directory: Path, database: Database, cluster: Cluster) -> None:
+    source = Path(shutil.copytree(PROJECT_DIRECTORY / "clients/node", directory / "source", symlinks=True))
+    run_program(source, {}, "npm", "pack", "--silent", "--offline")
+    application = directory / "application"
+    application.mkdir()
+    (application / "package.json").write_text('{"type": "module"}')
+    shutil.move(source / "test", application)
+    # A test has no network, so the application gets the dependencies that the checkout has.
+    package_directory = Path(shutil.move(source / "node_modules", application), "fencecache")
+    package_directory.mkdir()
+    run_program(package_directory, {}, "tar", "--strip-components=1", "-xf", *source.glob("*.tgz"))
+    database.run_sql("CREATE TABLE note (id text PRIMARY KEY, text text NOT NULL, number bigint)")
+    database.serve_table("note", cluster)
+
+    environment = {"PGPORT": str(database.port), **describe_gateway(cluster)}
+    run_program(application, environment, "node", "--test", *application.glob("test/*.test.js"))
