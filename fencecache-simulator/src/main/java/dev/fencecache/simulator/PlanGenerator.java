@@ -40,6 +40,7 @@ final class PlanGenerator {
             choices.chooseInt(1, 3, 4096)),
         CacheSettings.of(choices.drawChance(10) ? 1 << 18 : choices.chooseInt(4096, 8192, 65_536))
             .withAllocator(MemoryAllocator.HEAP)
+            .withRefreshes(choices.drawChance(50))
             .withFenceCapacity(choices.chooseInt(1, 2, 64))
             .withMaxLeaseCount(choices.chooseInt(2, 16_384, 16_384)),
         ClientSettings.DEFAULTS

@@ -28,7 +28,9 @@ final class CacheServer implements RoleServer {
                     runtime,
                     config.toMembership(),
                     signer,
-                    CacheSettings.of(config.cacheMemory().byteCount()).withLoopCount(loopCount)));
+                    CacheSettings.of(config.cacheMemory().byteCount())
+                        .withLoopCount(loopCount)
+                        .withRefreshes(config.postgres() != null)));
     runtime.execute(cacheNode::start);
     MemberConfig member = environment.member();
     runtime.listen(member.resolveBindAddress(member.port()), cacheNode);

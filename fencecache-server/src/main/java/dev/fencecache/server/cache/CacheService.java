@@ -42,6 +42,7 @@ final class CacheService {
   private final LargeKeySampler largeKeys;
   private final HotKeySampler clientReads;
   private final FeedService feed;
+  private final RowRefresher refresher;
   private final HitReader[] readers;
   private final Counter deleteCounter;
   private final Counter signedHitCounter;
@@ -67,6 +68,11 @@ final class CacheService {
     largeKeys = new LargeKeySampler(state);
     clientReads = new HotKeySampler(context);
     feed = new FeedService(context, state, clientReads::recordReads);
+    refresher =
+        new RowRefresher(context, state, repairer.getLocator(), feed::isHot, this::handleRefresh);
+    if (settings.refreshesRows()) {
+      state.setWriteListener(refresher::recordWrite);
+    }
     readers = new HitReader[settings.loopCount()];
     Arrays.setAll(readers, _ -> new HitReader(context, state, repairer, refill, transfers));
     signedHitCounter = context.getMetrics().getCounter("reads_total", "result", "hit");
@@ -124,6 +130,7 @@ final class CacheService {
 
   void applyMembership(Membership membership, boolean copyFromPeers) {
     repairer.updateMembership(membership);
+    refresher.updateMembership(membership);
     var placement = Placement.of(membership);
     follower.trackSlots(membership, placement.findTrackedSlots(context.getNodeId()));
     feed.applyPlacement(placement);
@@ -214,6 +221,7 @@ final class CacheService {
     feed.stop();
     follower.close();
     repairer.close();
+    refresher.close();
     refill.close();
     leases.close(error);
     streamWaiters.close(error);
@@ -234,6 +242,15 @@ final class CacheService {
         }
       }
       leases.handleFill(key, leaseId, answer);
+    }
+  }
+
+  /** A row that nobody reads before its next write is not refreshed again. */
+  private void handleRefresh(Key key, SignedAnswer answer) {
+    boolean requested = leases.hasMiss(key) || state.getEntryBytes(key) > 0 || feed.isHot(key);
+    handleFill(key, CacheMessage.NO_LEASE, answer);
+    if (!requested) {
+      state.markUnread(key);
     }
   }
 

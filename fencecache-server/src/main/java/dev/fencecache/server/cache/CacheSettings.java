@@ -14,6 +14,7 @@ import java.time.Duration;
  *     refused
  * @param leaseTimeout how long waiters rely on one holder before one of them gets a lease too
  * @param loopCount how many event loops serve reads
+ * @param refreshesRows whether the node reads written rows again, for a database with SQL writers
  */
 public record CacheSettings(
     long memoryBytes,
@@ -21,7 +22,8 @@ public record CacheSettings(
     int maxLeaseCount,
     Duration leaseTimeout,
     MemoryAllocator allocator,
-    int loopCount) {
+    int loopCount,
+    boolean refreshesRows) {
   private static final int FENCE_MEMORY_DIVISOR = 64;
   private static final int MAX_FENCE_CAPACITY = 1 << 21;
 
@@ -47,25 +49,38 @@ public record CacheSettings(
         16_384,
         Duration.ofMillis(100),
         MemoryAllocator.NATIVE,
-        1);
+        1,
+        /* refreshesRows= */ false);
   }
 
   public CacheSettings withFenceCapacity(int capacity) {
     return new CacheSettings(
-        memoryBytes, capacity, maxLeaseCount, leaseTimeout, allocator, loopCount);
+        memoryBytes, capacity, maxLeaseCount, leaseTimeout, allocator, loopCount, refreshesRows);
   }
 
   public CacheSettings withMaxLeaseCount(int count) {
-    return new CacheSettings(memoryBytes, fenceCapacity, count, leaseTimeout, allocator, loopCount);
+    return new CacheSettings(
+        memoryBytes, fenceCapacity, count, leaseTimeout, allocator, loopCount, refreshesRows);
   }
 
   public CacheSettings withAllocator(MemoryAllocator newAllocator) {
     return new CacheSettings(
-        memoryBytes, fenceCapacity, maxLeaseCount, leaseTimeout, newAllocator, loopCount);
+        memoryBytes,
+        fenceCapacity,
+        maxLeaseCount,
+        leaseTimeout,
+        newAllocator,
+        loopCount,
+        refreshesRows);
+  }
+
+  public CacheSettings withRefreshes(boolean enabled) {
+    return new CacheSettings(
+        memoryBytes, fenceCapacity, maxLeaseCount, leaseTimeout, allocator, loopCount, enabled);
   }
 
   public CacheSettings withLoopCount(int count) {
     return new CacheSettings(
-        memoryBytes, fenceCapacity, maxLeaseCount, leaseTimeout, allocator, count);
+        memoryBytes, fenceCapacity, maxLeaseCount, leaseTimeout, allocator, count, refreshesRows);
   }
 }

@@ -14,6 +14,7 @@ import dev.fencecache.server.cache.entries.EntryPrefetcher;
 import dev.fencecache.server.cache.entries.EntryStore;
 import dev.fencecache.server.cache.feed.FeedSource;
 import java.lang.foreign.MemorySegment;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ final class CacheState implements FeedSource {
   private final Counter rejectedFillCounter;
   private final Counter redundantFillCounter;
   private final Counter streamRestartCounter;
+  private Consumer<OutboxRecord> writeListener = _ -> {};
   private long historyId;
 
   // At or after validFrom and validThrough of every entry.
@@ -152,6 +154,32 @@ final class CacheState implements FeedSource {
     return entries.borrowHit(address, callId, historyId, validThrough);
   }
 
+  /**
+   * Registers the listener that gets each record before it is applied, unless the stream has passed
+   * it.
+   */
+  void setWriteListener(Consumer<OutboxRecord> listener) {
+    writeListener = listener;
+  }
+
+  /**
+   * Returns whether {@code key} has an entry of at most {@code maxBytes} that is likely to be read.
+   */
+  boolean hasReaders(Key key, int maxBytes) {
+    long address = entries.findEntry(key);
+    return address != EntryStore.NO_ENTRY
+        && entries.getEntryBytes(address) <= maxBytes
+        && entries.hasReaders(address);
+  }
+
+  /** Makes the key's entry, which no reader has asked for, a spare one. */
+  void markUnread(Key key) {
+    long address = entries.findEntry(key);
+    if (address != EntryStore.NO_ENTRY) {
+      entries.markUnread(address);
+    }
+  }
+
   /** Returns whether a miss of {@code key} is probably due to eviction, and not to a write. */
   boolean isCapacityMiss(Key key) {
     return entries.isFull() && getFence(key) <= getFenceFloor(key.getSlot());
@@ -195,6 +223,7 @@ final class CacheState implements FeedSource {
     if (record.position() <= getAppliedPosition(slot)) {
       getSequence(slot).markCompleteThrough(record.slotSequence());
     } else {
+      writeListener.accept(record);
       invalidateKey(record.key().getHash(), record.position());
       byte[] prefix = PrefixKeys.findPrefix(record.key());
       if (prefix != null) {

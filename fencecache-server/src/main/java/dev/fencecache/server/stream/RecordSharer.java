@@ -4,28 +4,22 @@ import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Placement;
 import dev.fencecache.core.data.SlotRecords;
-import dev.fencecache.core.link.PeerLink;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.runtime.NodeContext;
-import dev.fencecache.core.runtime.Timer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Sends the records that this node has read to the other nodes that track their slots. */
 public final class RecordSharer {
-  private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();
 
   private final NodeContext context;
-  private final Map<Member, PeerLink> links = new LinkedHashMap<>();
+  private final OneWayLinks links;
   private Placement placement;
-  private @Nullable Timer idleTimer;
 
   public RecordSharer(NodeContext context, Membership membership) {
     this.context = context;
+    links = new OneWayLinks(context);
     placement = Placement.of(membership);
   }
 
@@ -46,23 +40,10 @@ public final class RecordSharer {
     }
     resultsByNode.forEach(
         (node, nodeResults) ->
-            sendMessage(node, new CacheMessage.SharedRecords(historyId, nodeResults)));
-    if (idleTimer != null) {
-      idleTimer.cancel();
-    }
-    idleTimer = context.schedule(IDLE_TIMEOUT_NANOS, this::closeLinks);
+            links.sendMessage(node, new CacheMessage.SharedRecords(historyId, nodeResults)));
   }
 
   public void closeLinks() {
-    links.values().forEach(PeerLink::close);
-    links.clear();
-  }
-
-  private void sendMessage(Member node, CacheMessage message) {
-    boolean connecting = !links.containsKey(node);
-    PeerLink link = links.computeIfAbsent(node, _ -> new PeerLink(context, node, (_, _) -> {}));
-    if (connecting || link.isWritable()) {
-      link.send(message);
-    }
+    links.closeLinks();
   }
 }

@@ -129,6 +129,19 @@ public final class EntryStore {
     return records.borrowHit(address, callId, historyId, validThrough);
   }
 
+  /** Returns whether the entry was read, or was requested and memory is not scarce. */
+  public boolean hasReaders(long address) {
+    return records.getFrequency(address) > 0 || (!isFull() && !isUnreadSpare(address));
+  }
+
+  /** Makes a new entry a spare one. In a full store it remains an ordinary one. */
+  public void markUnread(long address) {
+    if (!isFull() && records.getKind(address) == Records.ENTRY) {
+      records.setKind(address, Records.SPARE_ENTRY);
+      spareBytes += records.getSize(address);
+    }
+  }
+
   /** Counts a read of the entry, which protects it from eviction. */
   public void recordAccess(long address) {
     int frequency = records.getFrequency(address);
@@ -193,7 +206,7 @@ public final class EntryStore {
     while ((cellIndex = index.findCell(slot, tag, cellIndex)) != EntryIndex.NO_CELL) {
       long address = index.getAddress(slot, cellIndex);
       if (records.getValidThrough(address) < position) {
-        if (records.getFrequency(address) > 0 || (!isFull() && !isUnreadSpare(address))) {
+        if (hasReaders(address)) {
           ghostFilter.addKey(slot, tag);
         }
         removeEntry(address);

@@ -82,6 +82,11 @@ public final class FeedService {
     }
   }
 
+  /** Returns whether near caches get the key's values, so that its reads do not reach this node. */
+  public boolean isHot(Key key) {
+    return feed != null && feed.isHot(key);
+  }
+
   public void removeConnection(Connection connection) {
     if (feed != null) {
       feed.removeSubscriber(connection);

@@ -84,6 +84,12 @@ final class HotSet {
     return key;
   }
 
+  boolean isHot(Key key) {
+    KeyRates rates = ratesBySlot[key.getSlot()];
+    Rate rate = rates == null ? null : rates.findRate(key.getHash());
+    return rate != null && rate.hot && rate.entryBytes <= MAX_ENTRY_BYTES;
+  }
+
   /** Records that the node has stored a new entry for {@code key}. */
   void recordFill(Key key) {
     KeyRates rates = ratesBySlot[key.getSlot()];

@@ -91,6 +91,10 @@ final class RunningFeed {
     }
   }
 
+  boolean isHot(Key key) {
+    return hotSet.isHot(key);
+  }
+
   void recordFill(Key key) {
     hotSet.recordFill(key);
   }

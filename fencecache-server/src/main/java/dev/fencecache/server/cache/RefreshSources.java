@@ -1,0 +1,86 @@
+package dev.fencecache.server.cache;
+
+import dev.fencecache.core.cluster.Location;
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.link.PrimaryLocator;
+import dev.fencecache.core.runtime.NodeContext;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the origin of each refresh: a replica of this zone, another replica, or the primary if
+ * every replica has failed recently. An origin gets one call at a time. Confined to the event loop.
+ */
+final class RefreshSources {
+  private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final NodeContext context;
+  private final PrimaryLocator locator;
+  private final Set<Member> busyOrigins = new HashSet<>();
+  private final Map<Member, Backoff> backoffs = new HashMap<>();
+  private List<List<Member>> replicaTiers = List.of();
+
+  private record Backoff(long startNanos, long durationNanos) {}
+
+  RefreshSources(NodeContext context, PrimaryLocator locator) {
+    this.context = context;
+    this.locator = locator;
+  }
+
+  void updateMembership(Membership membership) {
+    List<Member> replicas = membership.getMembers(Role.REPLICA);
+    Location location =
+        membership.findMember(context.getNodeId()).map(Member::location).orElse(Location.UNKNOWN);
+    replicaTiers = List.of(replicas.stream().filter(location::containsMember).toList(), replicas);
+    backoffs.keySet().retainAll(membership.members());
+  }
+
+  /** Returns the origin for a call, or null if the preferred ones all have a call in progress. */
+  @Nullable Member acquireOrigin() {
+    for (List<Member> tier : replicaTiers) {
+      List<Member> usable = tier.stream().filter(replica -> !isInBackoff(replica)).toList();
+      if (!usable.isEmpty()) {
+        return acquireIdleOrigin(usable);
+      }
+    }
+    Member primary = locator.getPrimary();
+    return primary == null ? null : acquireIdleOrigin(List.of(primary));
+  }
+
+  /** Ends the call. Each consecutive failure doubles the time for which a replica is avoided. */
+  void releaseOrigin(Member origin, boolean failed) {
+    busyOrigins.remove(origin);
+    Backoff previous = backoffs.remove(origin);
+    if (failed) {
+      long durationNanos =
+          previous == null
+              ? MIN_BACKOFF_NANOS
+              : Math.min(MAX_BACKOFF_NANOS, 2 * previous.durationNanos());
+      backoffs.put(origin, new Backoff(context.getClock().readNanos(), durationNanos));
+    }
+  }
+
+  private @Nullable Member acquireIdleOrigin(List<Member> origins) {
+    List<Member> idle = origins.stream().filter(origin -> !busyOrigins.contains(origin)).toList();
+    if (idle.isEmpty()) {
+      return null;
+    }
+    Member origin = idle.get(context.getRandom().nextInt(idle.size()));
+    busyOrigins.add(origin);
+    return origin;
+  }
+
+  private boolean isInBackoff(Member origin) {
+    Backoff backoff = backoffs.get(origin);
+    return backoff != null
+        && context.getClock().readNanos() - backoff.startNanos() < backoff.durationNanos();
+  }
+}
