@@ -8,8 +8,11 @@ import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TypeVar
 
 from harness import Cluster, Database, open_temporary_cluster
+
+Sample = TypeVar("Sample")
 
 ROW_COUNT = 100_000
 TABLE_SQL = """
@@ -55,7 +58,7 @@ class Deployment:
         log_file.unlink()
         return statistics.median(durations_us) / 1000
 
-    def collect_samples(self, run_operation: Callable[[], float]) -> list[float]:
+    def collect_samples(self, run_operation: Callable[[], Sample]) -> list[Sample]:
         """Repeats run_operation for duration_s, and returns its results."""
         end_time = time.monotonic() + self.duration_s
         samples = []

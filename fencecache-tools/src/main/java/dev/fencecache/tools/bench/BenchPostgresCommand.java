@@ -21,14 +21,17 @@ public final class BenchPostgresCommand implements Callable<Integer> {
   @Option(names = "--rows", paramLabel = "N", description = "The rows in each table.")
   private int rowCount = 1_000_000;
 
+  @Option(names = "--own-writes", description = "Measure only the reads that follow a SQL write.")
+  private boolean ownWrites;
+
   @Mixin private final RepetitionOptions repetitions = new RepetitionOptions();
 
   @Override
   public Integer call() throws IOException, SQLException {
-    Limits.checkRange("--rows", rowCount, 1, Integer.MAX_VALUE);
+    Limits.checkRange("--rows", rowCount, 2, Integer.MAX_VALUE);
     new PostgresBenchmark(
             rowCount, repetitions.getRunDuration(), repetitions.getRunCount(), console.getOut())
-        .runBenchmark();
+        .runBenchmark(ownWrites);
     return ExitCodes.SUCCESS;
   }
 }

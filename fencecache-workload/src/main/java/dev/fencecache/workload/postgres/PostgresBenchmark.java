@@ -14,6 +14,7 @@ import dev.fencecache.postgres.schema.Installer;
 import dev.fencecache.postgres.schema.TableOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -34,6 +35,7 @@ import java.util.stream.IntStream;
  */
 public final class PostgresBenchmark {
   private static final int SQL_CLIENT_COUNT = 32;
+  private static final Duration WARM_UP_DURATION = Duration.ofSeconds(15);
   private static final int API_CALLS_IN_FLIGHT = 256;
 
   private final int rowCount;
@@ -48,7 +50,8 @@ public final class PostgresBenchmark {
     this.output = output;
   }
 
-  public void runBenchmark() throws IOException, SQLException {
+  /** With {@code ownWrites}, measures only the reads that follow a SQL write. */
+  public void runBenchmark(boolean ownWrites) throws IOException, SQLException {
     try (var group = new ServerGroup(1)) {
       LocalServer primary = group.startPrimary(SQL_CLIENT_COUNT);
       createTables(primary);
@@ -59,6 +62,10 @@ public final class PostgresBenchmark {
               new Topology(1, 1, 1, 1, 0),
               ClusterConfig.builder().primaryReadsPerS(10_000_000))) {
         cluster.startAll(Duration.ofMinutes(1));
+        if (ownWrites) {
+          measureOwnWrites(primary, cluster);
+          return;
+        }
         output.printf("Rows per second in each run%n").flush();
         compareUpdates(primary, "price", 1, 1);
         compareUpdates(primary, "price", 1, SQL_CLIENT_COUNT);
@@ -75,6 +82,19 @@ public final class PostgresBenchmark {
               "API reads from the primary",
               id -> client.getAsync("cached:" + id, ReadOptions.primary()));
         }
+      }
+    }
+  }
+
+  private void measureOwnWrites(LocalServer primary, LocalCluster cluster)
+      throws IOException, SQLException {
+    try (Connection connection = primary.openConnection();
+        FenceCacheClient client =
+            cluster.getDeployment().createClientBuilder(Permission.COMMIT).build()) {
+      var benchmark = new OwnWriteBenchmark(connection, client, rowCount);
+      benchmark.printLatencies(WARM_UP_DURATION, new PrintWriter(Writer.nullWriter()));
+      for (int run = 0; run < runCount; run++) {
+        benchmark.printLatencies(runDuration, output);
       }
     }
   }
