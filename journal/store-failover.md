@@ -79,3 +79,16 @@ or the former leader was still catching up. Shorter stalls of 60 to 100 ms late 
 **Tried and not kept:** a window of 5 ms, a hedge after 20 ms and 12 groups in flight, together. The median was 21 to 26 ms against 22 to 26 ms,
 and the leader used 0.9 to 1.2 cores against 0.7 to 0.8, with more steal time. A shorter delay in the client was not tried: without any, 31cc311's leader handled
 40,000 packets a second instead of 19,000, and 9 of its 21 such phases were below 99%, against 2.
+
+## A leader that is only slow
+
+The leader's process is stopped for 50 ms of every 100, while eight callers send about 400 commits a second through a gateway. Six otherwise idle cores, three alternating runs:
+
+| Build | Until most commits are fast again, s | Commits over 30 ms in 8 s | Failed calls |
+|---|---|---|---|
+| Five slow windows of 1 s | 6.5, 6.5, 6.5 | 486, 489, 490 | 0 |
+| Three of 0.5 s | 2.0, 2.0, 2.0 | 152, 154, 171 | 0 |
+
+The times are rounded up to 0.5 s. Up to 33 of the late commits come after them. A successor must still have been fast for 5 s, so that the shorter windows cause no transfers among members that are all busy.
+
+A leader in a zone that is 30 ms away was never replaced. Each member now pings its peers ten times a second and keeps each window's shortest round trip, which queues and a busy event loop do not raise. Packet loss does not raise it either, and is not detected.

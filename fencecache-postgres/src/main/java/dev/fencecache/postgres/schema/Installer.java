@@ -152,7 +152,7 @@ public final class Installer {
   private boolean hasUncachedPrefixes() throws SQLException {
     return Sql.queryInTransaction(
             connection,
-            "SELECT encode(value, 'hex') AS value FROM fencecache.reserved_row WHERE ?::text || name = ?",
+            "SELECT encode(value, 'hex') AS value FROM fencecache.reserved_row WHERE ?::text || split_part(name, '/', 1) = ?",
             CachedTable.RESERVED.keyPrefix(),
             Membership.ROW_KEY.toString())
         .stream()
