@@ -53,7 +53,13 @@ def test_node_package(directory: Path, database: Database, cluster: Cluster) -> 
     package_directory.mkdir()
     run_program(package_directory, {}, "tar", "--strip-components=1", "-xf", *source.glob("*.tgz"))
     database.run_sql("CREATE TABLE note (id text PRIMARY KEY, text text NOT NULL, number bigint)")
+    database.run_sql((application / "test/catalog.sql").read_text())
+    cluster.run_command("postgres", "install", "--url", database.url, "--views", application / "test/views.json")
     database.serve_table("note", cluster)
+    generated = cluster.run_command("generate", "--typescript", "--url", database.url).stdout
+    (application / "test/views.ts").write_text(generated)
+    compiler_options = ["--strict", "--module", "nodenext", "--target", "es2022"]
+    run_program(application, {}, "node_modules/.bin/tsc", *compiler_options, "test/generated-types.test.ts")
 
     environment = {"PGPORT": str(database.port), **describe_gateway(cluster)}
     run_program(application, environment, "node", "--test", *application.glob("test/*.test.js"))

@@ -18,6 +18,7 @@ import dev.fencecache.cli.data.DeleteCommand;
 import dev.fencecache.cli.data.GetCommand;
 import dev.fencecache.cli.data.PutCommand;
 import dev.fencecache.cli.importing.ImportCommand;
+import dev.fencecache.cli.postgres.GenerateCommand;
 import dev.fencecache.cli.postgres.PostgresCommand;
 import dev.fencecache.cli.store.BackupCommand;
 import dev.fencecache.cli.store.RestoreCommand;
@@ -67,6 +68,7 @@ import picocli.CommandLine.Command;
       ConfigCommand.class,
       MemberCommand.class,
       PostgresCommand.class,
+      GenerateCommand.class,
       WarmCommand.class,
       CanaryCommand.class,
       CommandLine.HelpCommand.class,

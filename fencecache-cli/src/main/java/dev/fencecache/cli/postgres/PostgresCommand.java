@@ -9,6 +9,7 @@ import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.Installer;
 import dev.fencecache.postgres.schema.TableOptions;
+import dev.fencecache.postgres.schema.ViewDiff;
 import dev.fencecache.postgres.schema.ViewFile;
 import dev.fencecache.postgres.schema.ViewOptions;
 import dev.fencecache.postgres.schema.ViewSuggester;
@@ -87,7 +88,7 @@ public final class PostgresCommand {
     String planScript(Installer installer, Connection connection) throws SQLException;
   }
 
-  private interface DatabaseAction {
+  interface DatabaseAction {
     void run(Connection connection) throws SQLException;
   }
 
@@ -208,6 +209,24 @@ public final class PostgresCommand {
   }
 
   @Command(
+      name = "diff",
+      description = "Compare the installed views with a file. Exits with 1 if they differ.")
+  int compareViews(
+      @Mixin UrlOptions target,
+      @Option(
+              names = "--views",
+              paramLabel = "FILE",
+              required = true,
+              description = "A JSON file that declares views.")
+          Path viewFile) {
+    List<ViewOptions> views = ViewFile.readViews(viewFile);
+    var lines = new ArrayList<String>();
+    runAction(target, connection -> lines.addAll(ViewDiff.listDifferences(connection, views)));
+    lines.forEach(line -> console.printLine("%s", Console.escapeControlCharacters(line)));
+    return lines.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
+  }
+
+  @Command(
       name = "check",
       description =
           "Verify the triggers, the settings and the standbys, and report the outbox's size.")
@@ -252,7 +271,7 @@ public final class PostgresCommand {
         });
   }
 
-  private static void runAction(UrlOptions target, DatabaseAction action) {
+  static void runAction(UrlOptions target, DatabaseAction action) {
     var url = new JdbcUrl(target.url);
     try (Connection connection = url.openConnection(Duration.ZERO)) {
       action.run(connection);
