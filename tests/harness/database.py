@@ -50,8 +50,11 @@ class Database:
     def stop_server(self) -> None:
         self.run_program("pg_ctl", "stop", "--mode=immediate")
 
+    def open_session(self) -> psycopg.Connection[tuple[Any, ...]]:
+        return psycopg.connect(self.url.removeprefix("jdbc:"), autocommit=True)
+
     def run_sql(self, statement: str) -> list[tuple[Any, ...]]:
-        with psycopg.connect(self.url.removeprefix("jdbc:"), autocommit=True) as connection:
+        with self.open_session() as connection:
             cursor = connection.execute(statement)
             return cursor.fetchall() if cursor.description else []
 

@@ -3,11 +3,17 @@
 import argparse
 from collections.abc import Callable, Iterator
 
-from . import commits
+from . import commits, origin, writers
 from .deployment import Comparison
 
 # Each takes the seconds per run and the number of runs.
 MEASURES: dict[str, Callable[[int, int], Iterator[Comparison]]] = {
+    "sql_commits": writers.compare_commit_rates,
+    "bulk_writes": writers.compare_bulk_writes,
+    "miss_latency": origin.compare_miss_latency,
+    "miss_partitions": origin.compare_partition_counts,
+    "round_tables": origin.compare_round_latency,
+    "idle_cpu": origin.compare_idle_cpu,
     "commit_latency": commits.compare_latency,
     "commit_pipeline": commits.compare_pipeline_rate,
     "commit_tables": commits.compare_table_counts,
