@@ -1,7 +1,6 @@
-from harness import Cluster, Database, expect_failure
+from harness import Cluster, Database
 
 
-@expect_failure("the planner parses the function's body with the search_path of the read")
 def test_reads_table_whose_index_function_needs_search_path(database: Database, cluster: Cluster) -> None:
     database.run_sql("""
         CREATE EXTENSION unaccent;

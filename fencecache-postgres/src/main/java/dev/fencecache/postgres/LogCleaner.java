@@ -1,12 +1,15 @@
 package dev.fencecache.postgres;
 
 import dev.fencecache.core.data.SlotCounts;
+import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
 import dev.fencecache.postgres.schema.Definition;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +28,7 @@ final class LogCleaner {
            WHERE id = ? AND checkpoint_position <= ?
           """);
   private static final String TRUNCATE_SQL =
-      wrapStatement("SELECT fencecache.truncate_log(10000) AS has_more");
+      wrapStatement("SELECT * FROM fencecache.truncate_log(10000, ?)");
   private static final String FOLD_SQL = wrapStatement("SELECT fencecache.fold_writes(?)");
   private static final String EXPIRE_SQL =
       wrapStatement("SELECT fencecache.delete_expired_requests(50000) AS has_more");
@@ -34,12 +37,20 @@ final class LogCleaner {
   private static final String COLLECT_SQL =
       wrapStatement("SELECT fencecache.collect_versions(?, 1000) AS has_more");
 
+  /** How many tables and views one cleanup starts to sweep, in turn. */
+  private static final int SWEEP_COUNT = 16;
+
   private final SqlExecutor executor;
   private final CatalogCache catalogCache;
   private final PostgresSettings settings;
   private @Nullable SlotCounts nextCheckpoint;
   private boolean isRunning;
   private boolean isFolding;
+
+  // Only the running cleanup uses these.
+  private final Set<Definition> unfinishedSweeps = new LinkedHashSet<>();
+  private int nextSweepIndex;
+  private String truncationCursor = "";
 
   LogCleaner(SqlExecutor executor, CatalogCache catalogCache, PostgresSettings settings) {
     this.executor = executor;
@@ -97,15 +108,24 @@ final class LogCleaner {
         checkpoint.historyId(),
         checkpoint.position());
     Sql.runStatements(connection, PERMIT_FLOOR_SQL, settings.requestRetention().toString());
-    List<Definition> definitions = catalogCache.reloadCatalog(connection).definitions();
+    List<Definition> definitions = catalogCache.refreshCatalog(connection).definitions();
+    for (int count = 0; count < Math.min(SWEEP_COUNT, definitions.size()); count++) {
+      nextSweepIndex = (nextSweepIndex + 1) % definitions.size();
+      unfinishedSweeps.add(definitions.get(nextSweepIndex));
+    }
     boolean hasMore;
     do {
-      // A sweep compares fingerprints, so the outbox's chunks do not each wait for one.
       do {
-        hasMore = Sql.queryRow(connection, TRUNCATE_SQL).isTrue("has_more");
+        Row chunk = Sql.queryRow(connection, TRUNCATE_SQL, truncationCursor);
+        truncationCursor = chunk.getString("next_cursor");
+        hasMore = chunk.isTrue("has_more");
       } while (hasMore && hasTimeLeft(startNanos));
-      for (Definition definition : definitions) {
-        hasMore |= collectVersions(connection, definition);
+      for (Definition definition : List.copyOf(unfinishedSweeps)) {
+        unfinishedSweeps.remove(definition);
+        if (collectVersions(connection, definition)) {
+          unfinishedSweeps.add(definition);
+          hasMore = true;
+        }
       }
       hasMore |= Sql.queryRow(connection, EXPIRE_SQL).isTrue("has_more");
     } while (hasMore && hasTimeLeft(startNanos));

@@ -56,7 +56,8 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private static final Logger LOGGER = LoggerFactory.getLogger(PostgresDatabase.class);
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
-  private static final Duration IDLE_ROUND_INTERVAL = Duration.ofMillis(20);
+  private static final Duration ROUND_INTERVAL = Duration.ofMillis(20);
+  private static final Duration IDLE_ROUND_INTERVAL = Duration.ofMillis(50);
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
   private static final Duration OUTBOX_RETENTION = Duration.ofSeconds(75);
@@ -279,7 +280,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
 
   private void awaitRound(Runnable nextAction, Callback<?> callback) {
     if (checkPrimary(callback)) {
-      sequencer.awaitSequencing(() -> false, nextAction, createFailureHandler(callback));
+      sequencer.awaitRound(nextAction, createFailureHandler(callback));
     }
   }
 
@@ -376,7 +377,8 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
 
   private void pollInstance() {
     if (machine.isWritable()) {
-      sequencer.requestPeriodicRound(IDLE_ROUND_INTERVAL);
+      sequencer.requestPeriodicRound(
+          sequencer.wasRoundSkipped() ? IDLE_ROUND_INTERVAL : ROUND_INTERVAL);
     } else if (!isPolling) {
       isPolling = true;
       pollStartNanos = context.getClock().readNanos();
@@ -525,7 +527,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private void runMaintenance() {
     if (isPrimary()) {
       replication.startBarrierIfNeeded();
-      tableMonitor.pollTables();
+      tableMonitor.pollTables(sequencer.getLog());
       listingMaintainer.resumeSteps();
       Outbox outbox = getOutbox();
       long expiredPosition = findRetainedPosition(OUTBOX_RETENTION);

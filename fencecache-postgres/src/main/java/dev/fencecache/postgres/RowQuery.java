@@ -5,6 +5,7 @@ import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.ViewTemplate;
+import dev.fencecache.postgres.ReadStatement.Target;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.CachedTable;
@@ -33,10 +34,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads values with their versions and the last batch, in one snapshot per table or view. A failure
  * that concerns one of them is a result of its keys. Thread-safe.
- *
- * <p>PostgreSQL fixes a statement's partitions and enum constants before it takes the snapshot, and
- * no lock keeps them current. Each statement therefore names the one fingerprint under which it
- * yields rows, so that it is parsed and planned after that fingerprint was stored.
  */
 final class RowQuery {
   /** What one snapshot shows for a key. */
@@ -61,13 +58,6 @@ final class RowQuery {
   /** The key cannot be served until someone changes the database. */
   record Refused(@Nullable Definition definition, ErrorCode code, String detail)
       implements Result {}
-
-  /** {@code fingerprint} is a row of {@code FINGERPRINT_QUERY}. */
-  private record ReadStatement(Row fingerprint, String sql) {
-    String getFingerprintId() {
-      return fingerprint.getString("fingerprint_id");
-    }
-  }
 
   /** The bytes that a query may still read of one table or view. The last value can exceed it. */
   private static final class ByteBudget {
@@ -104,7 +94,10 @@ final class RowQuery {
           """,
           "lock_timeout=1s");
 
-  private static final int MAX_RETRY_COUNT = 2;
+  /** An undefined function, type or table. */
+  private static final String[] UNDEFINED_NAME_STATES = {"42883", "42704", "42P01"};
+
+  private static final int MAX_RETRY_COUNT = 3;
   private static final Duration LISTING_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration PARTITION_LOCK_TIMEOUT = Duration.ofMillis(2);
 
@@ -237,10 +230,10 @@ final class RowQuery {
         List<Result> results;
         if (statement == null) {
           results = List.of();
-        } else if (prunesPartitions && statement.fingerprint.isTrue("has_partitions")) {
+        } else if (prunesPartitions && statement.getTarget().hasPartitions()) {
           results =
               runPrunedStatements(
-                  connection, statement.fingerprint, catalog, definition, primaryKeys, budget);
+                  connection, statement.getTarget(), catalog, definition, primaryKeys, budget);
         } else {
           results = runStatement(connection, statement, catalog, definition, primaryKeys, budget);
         }
@@ -266,9 +259,16 @@ final class RowQuery {
         return Collections.nCopies(primaryKeys.size(), new Untracked(definition));
       }
       Row fingerprint = rows.getFirst();
+      var target =
+          new Target(
+              definition,
+              fingerprint.getString("fingerprint_id"),
+              fingerprint.isTrue("has_user_type"),
+              fingerprint.isTrue("has_partitions"),
+              /* loadsIndexes= */ (statement != null && statement.getTarget().loadsIndexes())
+                  || (failure != null && Sql.hasState(failure, UNDEFINED_NAME_STATES)));
       if (retryCount == MAX_RETRY_COUNT
-          || (statement != null
-              && statement.getFingerprintId().equals(fingerprint.getString("fingerprint_id")))) {
+          || (statement != null && statement.getTarget().equals(target))) {
         if (failure != null
             && Sql.hasState(failure, "22", "54", "XX000")
             && primaryKeys.stream().anyMatch(Objects::nonNull)
@@ -281,8 +281,7 @@ final class RowQuery {
         return Collections.nCopies(
             primaryKeys.size(), explainFailure(definition, fingerprint, failure));
       }
-      statement =
-          createStatement(definition, fingerprint, KeyColumns::createCondition, lockTimeout);
+      statement = createStatement(target, KeyColumns::createCondition, lockTimeout);
       statements.put(definition, statement);
     }
   }
@@ -297,25 +296,21 @@ final class RowQuery {
    */
   private List<Result> runPrunedStatements(
       Connection connection,
-      Row fingerprint,
+      Target target,
       TableCatalog catalog,
       Definition definition,
       Collection<@Nullable String> primaryKeys,
       ByteBudget budget)
       throws SQLException {
     ReadStatement tableStatement =
-        createStatement(
-            definition, fingerprint, key -> key.createConstantCondition(null), lockTimeout);
+        createStatement(target, key -> key.createConstantCondition(null), lockTimeout);
     runStatement(
         connection, tableStatement, catalog, definition, Collections.singleton(null), budget);
     var results = new ArrayList<Result>();
     for (String primaryKey : primaryKeys) {
       ReadStatement statement =
           createStatement(
-              definition,
-              fingerprint,
-              key -> key.createConstantCondition(primaryKey),
-              PARTITION_LOCK_TIMEOUT);
+              target, key -> key.createConstantCondition(primaryKey), PARTITION_LOCK_TIMEOUT);
       try {
         List<Result> keyResults =
             runStatement(
@@ -384,19 +379,11 @@ final class RowQuery {
       Collection<@Nullable String> primaryKeys,
       ByteBudget budget)
       throws SQLException {
-    List<List<Row>> resultSets =
-        Sql.runStatements(
-            connection,
-            statement.sql,
-            definition.keyPrefix(),
-            catalog.definitionId(),
-            primaryKeys.toArray(new String[0]),
-            primaryKeys.size(),
-            budget.remainingBytes);
-    if (resultSets.stream().anyMatch(List::isEmpty)) {
+    List<Row> rows =
+        statement.queryRows(connection, catalog.definitionId(), primaryKeys, budget.remainingBytes);
+    if (rows.isEmpty()) {
       return List.of();
     }
-    List<Row> rows = resultSets.get(1);
     budget.remainingBytes -=
         rows.stream().mapToLong(row -> row.getLong("total_bytes")).max().orElseThrow();
     boolean isTemplate = definition instanceof CachedView view && view.hasTemplates();
@@ -479,70 +466,8 @@ final class RowQuery {
         : new Sequenced(answer);
   }
 
-  /** Values are printed with the current labels and field names, not with the snapshot's. */
-  private static String createTypeCheck(Definition definition, String fingerprintId) {
-    return """
-      ; SELECT true FROM fencecache.cached_table
-         WHERE key_prefix = %s AND fingerprint_id = '%s' AND fingerprint = fencecache.list_facts(key_prefix)
-      """
-        .formatted(Sql.quoteLiteral(definition.keyPrefix()), fingerprintId);
-  }
-
   private ReadStatement createStatement(
-      Definition definition,
-      Row fingerprint,
-      Function<KeyColumns, String> conditionFactory,
-      Duration statementLockTimeout) {
-    String fingerprintId = fingerprint.getString("fingerprint_id");
-    // This must be a top-level statement: its snapshot is then taken after its locks, and so after
-    // a table rewrite that it waited for. A snapshot from before the rewrite sees an empty table.
-    // The recursion computes one value per step, so that none is computed beyond the byte limit.
-    String sql =
-        Sql.wrapInTransaction(
-            """
-      WITH RECURSIVE head AS MATERIALIZED (
-        SELECT b.history_id, b.position, b.snapshot, t.key_prefix, t AS cached, %s AS delay
-          FROM (SELECT * FROM fencecache.batch ORDER BY position DESC LIMIT 1) b,
-               fencecache.cached_table t
-         WHERE t.key_prefix = ? AND t.fingerprint_id = '%s' AND fencecache.is_tracked(t)
-           AND (SELECT definition_id FROM fencecache.installation) = ?::uuid),
-      fetched (index, primary_key, value, total_bytes) AS (
-        SELECT 0, NULL::text, NULL::bytea, 0 FROM head
-        UNION ALL
-        SELECT previous.index + 1, w.primary_key, computed.value,
-               previous.total_bytes + coalesce(octet_length(computed.value), 0)
-          FROM fetched previous,
-               LATERAL (SELECT (?::text[])[previous.index + 1] OFFSET 0) w (primary_key),
-               LATERAL (SELECT CASE WHEN w.primary_key IS NOT NULL THEN substr(%s, 1, %s) END
-                        OFFSET 0) computed (value)
-         WHERE previous.index < ? AND previous.total_bytes <= ?)
-      SELECT w.index, w.value, w.total_bytes, head.history_id, head.position, head.delay, v.unsequenced_id,
-             CASE WHEN v.unsequenced_id IS NOT NULL THEN head.key_prefix || w.primary_key END AS unsequenced_key,
-             CASE WHEN v.unsequenced_id IS NOT NULL AND NOT pg_is_in_recovery()
-                  THEN NOT (SELECT fencecache.has_current_history()) ELSE false END AS follows_history,
-             CASE WHEN v.is_collectable THEN head.key_prefix || w.primary_key END AS collectable_key,
-             fencecache.compute_version(head.cached, v.write_number) + v.write_count AS version
-        FROM head JOIN fetched w ON w.index > 0,
-             fencecache.summarize_writes(head.key_prefix || w.primary_key, head.snapshot) v
-      %s
-      """
-                .formatted(
-                    definition.createDelayExpression(),
-                    fingerprintId,
-                    definition.createValueExpression(conditionFactory),
-                    Limits.MAX_VALUE_BYTES + 1,
-                    fingerprint.isTrue("has_user_type")
-                        ? createTypeCheck(definition, fingerprintId)
-                        : ""),
-            "lock_timeout=" + statementLockTimeout.toMillis(),
-            "statement_timeout=" + statementTimeout.toMillis(),
-            // The fetched values must not spill to a temporary file.
-            "work_mem=32MB",
-            // Every instance must print a version of a row as the same bytes.
-            "TimeZone=UTC",
-            "IntervalStyle=iso_8601",
-            "bytea_output=hex",
-            "extra_float_digits=1");
-    return new ReadStatement(fingerprint, sql);
+      Target target, Function<KeyColumns, String> conditionFactory, Duration statementLockTimeout) {
+    return new ReadStatement(target, conditionFactory, statementLockTimeout, statementTimeout);
   }
 }

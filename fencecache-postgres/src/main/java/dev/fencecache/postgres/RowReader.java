@@ -8,6 +8,7 @@ import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.ReadLimit;
 import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.Timer;
 import dev.fencecache.postgres.BatchLog.SequencedWrite;
 import dev.fencecache.postgres.RowQuery.Blocked;
 import dev.fencecache.postgres.RowQuery.Refused;
@@ -48,6 +49,14 @@ import org.jspecify.annotations.Nullable;
 final class RowReader {
   private static final int MAX_KEYS_PER_QUERY = 128;
   private static final int SHARED_QUERY_COUNT = 4;
+
+  /**
+   * A query costs as much as about this many further keys. Fewer keys wait for the running queries,
+   * for at most {@link #MAX_MERGE_DELAY}.
+   */
+  private static final int MIN_CONCURRENT_KEY_COUNT = 16;
+
+  private static final Duration MAX_MERGE_DELAY = Duration.ofMillis(1);
   private static final int SHARED_CAPACITY = 4096;
   private static final long MAX_FIRST_QUERY_BYTES = Limits.MAX_VALUE_BYTES;
   private static final Duration MAX_DEFERRAL = Duration.ofSeconds(2);
@@ -333,6 +342,9 @@ final class RowReader {
         new PriorityQueue<>(
             Comparator.<DeferredRead>comparingInt(deferred -> deferred.read.keys.size())
                 .thenComparingLong(DeferredRead::deadlineNanos));
+    private @Nullable Timer mergeTimer;
+    private long mergeDeadlineNanos;
+    private int waitingKeyCount;
     private int queryCount;
     private int deferredQueryCount;
     private boolean wasLastQueryDeferred;
@@ -352,7 +364,11 @@ final class RowReader {
     }
 
     void addRead(Read read) {
-      if (reads.isEmpty()) {
+      int previousKeyCount = waitingKeyCount;
+      waitingKeyCount += read.keys.size();
+      if (reads.isEmpty()
+          || (previousKeyCount < MIN_CONCURRENT_KEY_COUNT
+              && waitingKeyCount >= MIN_CONCURRENT_KEY_COUNT)) {
         context.execute(this::startQueries);
       }
       reads.add(read);
@@ -363,12 +379,32 @@ final class RowReader {
       while (queryCount < maxQueryCount) {
         if (canStartDeferredQuery()) {
           startDeferredQuery();
-        } else if (!reads.isEmpty()) {
+        } else if (!reads.isEmpty() && !delayFirstQuery()) {
           startFirstQuery();
         } else {
           return;
         }
       }
+    }
+
+    /** Returns whether the waiting reads are left to a later call of {@link #startQueries}. */
+    private boolean delayFirstQuery() {
+      long delayNanos = mergeDeadlineNanos - context.getClock().readNanos();
+      if (queryCount == deferredQueryCount
+          || waitingKeyCount >= MIN_CONCURRENT_KEY_COUNT
+          || delayNanos <= 0) {
+        return false;
+      }
+      if (mergeTimer == null) {
+        mergeTimer =
+            context.schedule(
+                delayNanos,
+                () -> {
+                  mergeTimer = null;
+                  startQueries();
+                });
+      }
+      return true;
     }
 
     private void refuseOverdueReads() {
@@ -397,6 +433,12 @@ final class RowReader {
       for (int keyCount = 0; !reads.isEmpty() && keyCount < MAX_KEYS_PER_QUERY; ) {
         merged.add(reads.removeFirst());
         keyCount += merged.getLast().keys.size();
+        waitingKeyCount -= merged.getLast().keys.size();
+      }
+      mergeDeadlineNanos = context.getClock().readNanos() + MAX_MERGE_DELAY.toNanos();
+      if (mergeTimer != null) {
+        mergeTimer.cancel();
+        mergeTimer = null;
       }
       merged.sort(Comparator.comparingInt(read -> read.keys.size()));
       startQuery(
@@ -436,7 +478,7 @@ final class RowReader {
       executor.submitTask(
           connection -> {
             if (merged.stream().anyMatch(Read::isRetry)) {
-              catalogCache.reloadCatalog(connection);
+              catalogCache.refreshCatalog(connection);
             }
             return isDeferred
                 ? query.readRows(connection, keys, ReadLimit.MAX_VALUE_BYTES)

@@ -23,12 +23,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs rounds on the primary, one at a time. A round gives every visible write a position, makes it
- * durable, and copies it to the {@link BatchLog}. Confined to the event loop.
+ * durable, and copies it to the {@link BatchLog}. After a round that found nothing, the next ones
+ * only verify that no transaction has ended since. Confined to the event loop.
  */
 final class Sequencer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Sequencer.class);
 
-  /** Bounds the rounds' share of the primary's CPU under a high commit rate. */
+  /** Applies if callers waited during the previous round, to bound the primary's CPU time. */
   private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(2);
 
   // The status's WAL position covers the last batch.
@@ -53,6 +54,12 @@ final class Sequencer {
               + HEAD_QUERIES,
           "lock_timeout=1s");
 
+  private static final String IDLE_SQL =
+      Sql.wrapInTransaction(
+          "SELECT *, fencecache.get_idle_state() AS idle_state FROM (%s) server"
+              .formatted(PrimaryStatus.QUERY),
+          "lock_timeout=1s");
+
   /** The result sets of the first transaction of ROUND_SQL, that of its settings included. */
   private static final int APPEND_RESULT_COUNT = 2;
 
@@ -68,9 +75,18 @@ final class Sequencer {
     void onRoundFailure(SQLException exception);
   }
 
-  /** {@code pages} follow the cursor of {@code newLog}, or of the current log if that is null. */
+  /**
+   * The outcome of a round.
+   *
+   * @param pages follow the cursor of {@code newLog}, or of the current log if that is null
+   * @param idleState that of {@code fencecache.get_idle_state} before the round, if it was read
+   */
   private record Round(
-      @Nullable BatchLog newLog, long headPosition, List<Page> pages, PrimaryStatus status) {}
+      @Nullable BatchLog newLog,
+      long headPosition,
+      List<Page> pages,
+      PrimaryStatus status,
+      @Nullable String idleState) {}
 
   private record Waiter(
       long roundNumber,
@@ -87,6 +103,13 @@ final class Sequencer {
   /** That of the last history that a round has loaded. */
   private volatile long versionBase;
 
+  /** While the database has this state, a round would find nothing. */
+  private @Nullable String idleState;
+
+  /** Whether the last round found nothing, and no caller has announced a write since. */
+  private boolean isIdle;
+
+  private boolean wasRoundSkipped;
   private boolean isRoundPending;
   private long roundNumber;
   private long roundStartNanos;
@@ -102,11 +125,21 @@ final class Sequencer {
     return log;
   }
 
+  /** Returns whether the last round found that no transaction had ended since the previous one. */
+  boolean wasRoundSkipped() {
+    return wasRoundSkipped;
+  }
+
   /** Requests a round unless one has started within {@code interval}. */
   void requestPeriodicRound(Duration interval) {
     if (context.getClock().readNanos() - roundStartNanos >= interval.toNanos()) {
-      requestRound();
+      requestRound(Duration.ZERO);
     }
+  }
+
+  /** Runs {@code successHandler} once every write that is visible now is in the log. */
+  void awaitRound(Runnable successHandler, Consumer<String> failureHandler) {
+    addWaiter(() -> false, successHandler, failureHandler);
   }
 
   /**
@@ -118,19 +151,24 @@ final class Sequencer {
     if (isSequenced.getAsBoolean()) {
       successHandler.run();
     } else {
-      // A round in flight may have taken its snapshot before the caller's writes were visible.
-      waiters.add(new Waiter(roundNumber + 1, isSequenced, successHandler, failureHandler));
-      requestRound();
+      isIdle = false;
+      addWaiter(isSequenced, successHandler, failureHandler);
     }
   }
 
-  private void requestRound() {
+  private void addWaiter(
+      BooleanSupplier isSequenced, Runnable successHandler, Consumer<String> failureHandler) {
+    // A round in flight may have taken its snapshot before the caller's writes were visible.
+    waiters.add(new Waiter(roundNumber + 1, isSequenced, successHandler, failureHandler));
+    requestRound(Duration.ZERO);
+  }
+
+  private void requestRound(Duration minInterval) {
     if (isRoundPending) {
       return;
     }
     isRoundPending = true;
-    long delayNanos =
-        roundStartNanos + MIN_ROUND_INTERVAL.toNanos() - context.getClock().readNanos();
+    long delayNanos = roundStartNanos + minInterval.toNanos() - context.getClock().readNanos();
     if (delayNanos > 0) {
       context.schedule(delayNanos, this::startRound);
     } else {
@@ -143,15 +181,33 @@ final class Sequencer {
     roundStartNanos = context.getClock().readNanos();
     LogPosition knownHead = log.getHead();
     Cursor cursor = log.getCursor();
+    boolean maySkip = isIdle;
+    String knownState = idleState;
     executor.submitTask(
-        connection -> runRound(connection, knownHead, cursor),
+        connection ->
+            maySkip
+                ? runRoundIfNeeded(connection, knownHead, cursor, knownState)
+                : runRound(connection, knownHead, cursor, null),
         /* isProbeTask= */ true,
         this::finishRound,
         this::failRound);
   }
 
   /** Runs on a JDBC thread. */
-  private Round runRound(Connection connection, LogPosition knownHead, Cursor cursor)
+  private Round runRoundIfNeeded(
+      Connection connection, LogPosition knownHead, Cursor cursor, @Nullable String knownState)
+      throws SQLException {
+    List<Row> rows = Sql.queryRows(connection, IDLE_SQL);
+    String state = rows.isEmpty() ? null : rows.getFirst().findString("idle_state");
+    return state != null && state.equals(knownState)
+        ? new Round(
+            null, knownHead.position(), List.of(), PrimaryStatus.decodeRow(rows.getFirst()), state)
+        : runRound(connection, knownHead, cursor, state);
+  }
+
+  /** Runs on a JDBC thread. */
+  private Round runRound(
+      Connection connection, LogPosition knownHead, Cursor cursor, @Nullable String earlierState)
       throws SQLException {
     List<List<Row>> results =
         Sql.runStatements(
@@ -181,7 +237,8 @@ final class Sequencer {
         newLog,
         head.getLong("position"),
         results.get(2).stream().map(Page::decodeRow).toList(),
-        PrimaryStatus.decodeRow(results.getLast().getFirst()));
+        PrimaryStatus.decodeRow(results.getLast().getFirst()),
+        earlierState);
   }
 
   private static Lineage decodeLineage(Row history) {
@@ -210,6 +267,9 @@ final class Sequencer {
   }
 
   private void finishRound(Round round) {
+    isIdle = round.newLog == null && round.pages.isEmpty();
+    wasRoundSkipped = round.idleState != null && round.idleState.equals(idleState);
+    idleState = isIdle ? round.idleState : null;
     if (round.newLog != null) {
       log = round.newLog;
       listener.onNewLog(log.getHead());
@@ -232,6 +292,9 @@ final class Sequencer {
   }
 
   private void failRound(SQLException exception) {
+    isIdle = false;
+    wasRoundSkipped = false;
+    idleState = null;
     listener.onRoundFailure(exception);
     takeWaiters().forEach(waiter -> waiter.failureHandler.accept(Sql.describeFailure(exception)));
     endRound("failed");
@@ -245,10 +308,13 @@ final class Sequencer {
 
   private void endRound(String outcome) {
     context.getMetrics().getCounter("postgres_rounds_total", "outcome", outcome).add(1);
+    if (wasRoundSkipped) {
+      context.getMetrics().getCounter("postgres_skipped_rounds_total").add(1);
+    }
     isRoundPending = false;
     if (!waiters.isEmpty()
         || (outcome.equals("succeeded") && log.getCursor().position() < log.getHead().position())) {
-      requestRound();
+      requestRound(MIN_ROUND_INTERVAL);
     }
   }
 }

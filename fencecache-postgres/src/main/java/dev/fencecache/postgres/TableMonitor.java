@@ -1,5 +1,6 @@
 package dev.fencecache.postgres;
 
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
@@ -7,6 +8,7 @@ import dev.fencecache.postgres.jdbc.SqlExecutor;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes the gauge {@code postgres_table_unrecorded}, which is 1 for each table or view that is
@@ -21,6 +23,7 @@ final class TableMonitor {
   private final NodeContext context;
   private final SqlExecutor executor;
   private volatile Map<String, Double> valuesByPrefix = Map.of();
+  private @Nullable LogPosition publishedChange;
   private boolean isPolling;
 
   TableMonitor(NodeContext context, SqlExecutor executor) {
@@ -36,13 +39,20 @@ final class TableMonitor {
     };
   }
 
-  void pollTables() {
-    if (!isPolling) {
+  /**
+   * A problem begins and ends with an invalidation of its prefix, so only then is there a query.
+   */
+  void pollTables(BatchLog log) {
+    var lastChange = new LogPosition(log.getHead().historyId(), log.getLastPrefixPosition());
+    if (!isPolling && !lastChange.equals(publishedChange)) {
       isPolling = true;
       // A failure also fails the rounds, which report it.
       executor.submitTask(
           connection -> Sql.queryRows(connection, QUERY),
-          this::publishGauges,
+          rows -> {
+            publishedChange = lastChange;
+            publishGauges(rows);
+          },
           _ -> isPolling = false);
     }
   }

@@ -161,6 +161,12 @@ final class TestOrigin implements AutoCloseable {
     return this.<LogPosition>startCall(Database::probe).join();
   }
 
+  long getCounterValue(String name) {
+    return this.<Long>startCall(
+            (_, callback) -> callback.onSuccess(runtime.getMetrics().getCounter(name).getCount()))
+        .join();
+  }
+
   boolean hasProblem(Problem problem) {
     return listProblems().contains(problem);
   }

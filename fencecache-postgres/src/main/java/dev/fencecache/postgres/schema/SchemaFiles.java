@@ -35,6 +35,7 @@ final class SchemaFiles {
           "fingerprint.sql",
           "record.sql",
           "log.sql",
+          "digest.sql",
           "history.sql",
           "sharing.sql",
           "json.sql",

@@ -1,48 +1,105 @@
--- Deletes a chunk of the log before the checkpoint, and adds it to the summaries. Returns whether more
--- remains.
-CREATE OR REPLACE FUNCTION fencecache.truncate_log(chunk_size integer)
-RETURNS boolean LANGUAGE plpgsql AS $$
+-- Deletes the outbox rows that list_writes returns, and adds them to the summaries. Returns their number
+-- and the last one. If that leaves no row of to_snapshot, a table key's remaining writes have at least
+-- the number of its last deleted one, so its reads need not visit the dead rows.
+CREATE OR REPLACE FUNCTION fencecache.summarize_page(
+  from_snapshot pg_snapshot, to_snapshot pg_snapshot, page_size integer, INOUT last_write text[], OUT row_count integer)
+LANGUAGE plpgsql SET enable_tidscan = on SET enable_hashjoin = off SET enable_mergejoin = off SET work_mem = '16MB' AS $$
 DECLARE
-  checkpoint fencecache.batch;
-  outbox_row_count integer;
-  lock_row_count integer;
+  prefixes CONSTANT text[] := ARRAY(SELECT key_prefix FROM fencecache.cached_table ORDER BY 1);
+  row_ids tid[];
+  is_complete boolean;
+BEGIN
+  SELECT array_agg(row_id), count(*), ARRAY[max(transaction_id)::text, (array_agg(write_id))[count(*)]::text]
+    INTO row_ids, row_count, last_write
+    FROM fencecache.list_writes(from_snapshot, to_snapshot, last_write[1]::xid8, last_write[2]::bigint, page_size);
+  WITH deleted AS (DELETE FROM fencecache.outbox WHERE ctid = ANY (row_ids) RETURNING *),
+  summed AS MATERIALIZED (
+    SELECT key, min(s.ctid) AS summary_id, max(d.write_number) AS write_number, count(*) AS write_count,
+           max(CASE WHEN is_view THEN 0 ELSE coalesce(permit_number, d.write_number) END) AS edit_number,
+           max(CASE WHEN is_view OR row_count = page_size THEN 0 ELSE d.write_number END) AS folded_number
+      FROM (SELECT * FROM deleted ORDER BY key) d
+      LEFT JOIN LATERAL (SELECT ctid, folded_number FROM fencecache.write_summary WHERE key = d.key LIMIT 1) s ON true
+     WHERE d.write_number >= coalesce(s.folded_number, 0)
+       -- No prefix starts with another.
+       AND starts_with(key, prefixes[width_bucket(key, prefixes)])
+     GROUP BY key),
+  updated AS (
+    UPDATE fencecache.write_summary s
+       SET write_number = greatest(s.write_number, summed.write_number),
+           write_count = s.write_count + summed.write_count,
+           edit_number = greatest(s.edit_number, summed.edit_number),
+           folded_number = greatest(s.folded_number, summed.folded_number), absent_since = NULL
+      FROM summed WHERE s.ctid = summary_id RETURNING true),
+  inserted AS (
+    INSERT INTO fencecache.write_summary (write_number, write_count, edit_number, folded_number, key)
+    SELECT write_number, write_count, edit_number, folded_number, key FROM summed WHERE summary_id IS NULL)
+  SELECT count(summary_id) = (SELECT count(*) FROM updated) INTO is_complete FROM summed;
+  IF NOT is_complete THEN
+    RAISE serialization_failure USING MESSAGE = 'another transaction has changed a row of write_summary';
+  END IF;
+END $$;
+
+-- Every transaction that adds writes to write_summary holds this lock.
+CREATE OR REPLACE FUNCTION fencecache.lock_summaries() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM pg_advisory_xact_lock('fencecache.write_summary'::regclass::integer, 0);
-  SELECT * INTO checkpoint FROM fencecache.batch
-   WHERE position = (SELECT checkpoint_position FROM fencecache.history);
-  DELETE FROM fencecache.batch WHERE position < checkpoint.position;
-  WITH deleted AS (
-    DELETE FROM fencecache.outbox WHERE ctid = ANY (ARRAY(
-      SELECT ctid FROM fencecache.outbox
-       WHERE transaction_id < pg_snapshot_xmax(checkpoint.snapshot)
-         AND pg_visible_in_snapshot(transaction_id, checkpoint.snapshot) LIMIT chunk_size))
-    RETURNING *),
-  summed AS (
-    INSERT INTO fencecache.write_summary AS s (write_number, write_count, edit_number, key)
-    SELECT max(write_number), count(*),
-           max(CASE WHEN is_view THEN 0 ELSE coalesce(permit_number, write_number) END), key
-      FROM deleted
-     WHERE key ^@ ANY (ARRAY(SELECT key_prefix FROM fencecache.cached_table))
-       AND write_number >= coalesce((SELECT folded_number FROM fencecache.write_summary WHERE key = deleted.key), 0)
-     GROUP BY key ORDER BY key
-    ON CONFLICT (key) DO UPDATE
-       SET write_number = greatest(s.write_number, excluded.write_number),
-           write_count = s.write_count + excluded.write_count,
-           edit_number = greatest(s.edit_number, excluded.edit_number), absent_since = NULL)
-  SELECT count(*) INTO outbox_row_count FROM deleted;
-  -- SKIP LOCKED prevents a deadlock with a writer of several of these keys.
-  DELETE FROM fencecache.key_lock WHERE key = ANY (ARRAY(
-    SELECT key FROM fencecache.key_lock WHERE fencecache.is_sequenced(transaction_id, checkpoint.snapshot)
-     LIMIT chunk_size FOR UPDATE SKIP LOCKED));
-  GET DIAGNOSTICS lock_row_count = ROW_COUNT;
-  RETURN greatest(outbox_row_count, lock_row_count) = chunk_size;
+END $$;
+
+-- Deletes a chunk of the log before the checkpoint. next_cursor is the after_cursor of the next call,
+-- which then does not scan the dead rows that an old snapshot keeps from being vacuumed. It holds the
+-- history, the last position whose writes are deleted, and for a large chunk its end and last write.
+CREATE OR REPLACE FUNCTION fencecache.truncate_log(
+  chunk_size integer, after_cursor text = '', OUT has_more boolean, OUT next_cursor text)
+LANGUAGE plpgsql SET enable_sort = off AS $$
+DECLARE
+  chunk_batch_count CONSTANT integer := 16;
+  state text[] := nullif(after_cursor, '');
+  history record;
+  from_batch fencecache.batch;
+  to_batch fencecache.batch;
+  page record;
+  lock_row_count integer;
+BEGIN
+  PERFORM fencecache.lock_summaries();
+  SELECT id, checkpoint_position INTO history FROM fencecache.history;
+  IF state[1]::bigint IS DISTINCT FROM history.id OR state[3]::bigint > history.checkpoint_position
+     OR NOT array_remove(state[2:3]::bigint[], 0) <@ ARRAY(
+              SELECT position FROM fencecache.batch WHERE position = ANY (state[2:3]::bigint[])) THEN
+    state := ARRAY[history.id, 0, history.checkpoint_position, 0, 0];
+  END IF;
+  SELECT * INTO from_batch FROM fencecache.batch WHERE position = state[2]::bigint;
+  SELECT * INTO to_batch FROM fencecache.batch WHERE position = coalesce(state[3]::bigint, least(
+    history.checkpoint_position,
+    (SELECT position FROM fencecache.batch WHERE position > from_batch.position
+      ORDER BY position OFFSET chunk_batch_count - 1 LIMIT 1)));
+  IF NOT FOUND THEN
+    SELECT false, '' INTO has_more, next_cursor;
+    RETURN;
+  END IF;
+  page := fencecache.summarize_page(coalesce(from_batch.snapshot, '1:1:'), to_batch.snapshot, chunk_size,
+                                    coalesce(nullif(state[4:5], '{}'), '{0,0}'));
+  IF page.row_count = chunk_size THEN
+    SELECT true, ARRAY[state[1], state[2], to_batch.position::text] || page.last_write INTO has_more, next_cursor;
+    RETURN;
+  END IF;
+  next_cursor := ARRAY[history.id, to_batch.position];
+  DELETE FROM fencecache.batch WHERE position >= state[2]::bigint AND position < to_batch.position;
+  has_more := to_batch.position < history.checkpoint_position;
+  IF NOT has_more THEN
+    -- SKIP LOCKED prevents a deadlock with a writer of several of these keys.
+    DELETE FROM fencecache.key_lock WHERE key = ANY (ARRAY(
+      SELECT key FROM fencecache.key_lock WHERE fencecache.is_sequenced(transaction_id, to_batch.snapshot)
+       LIMIT chunk_size FOR UPDATE SKIP LOCKED));
+    GET DIAGNOSTICS lock_row_count = ROW_COUNT;
+    has_more := lock_row_count = chunk_size;
+  END IF;
 END $$;
 
 -- Adds the earlier outbox rows of frequently written table keys to their summaries, so that reads skip
 -- them. A key's write numbers never fall, so no row can follow that has a lower one than a visible row.
 CREATE OR REPLACE FUNCTION fencecache.fold_writes(keys text[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM pg_advisory_xact_lock('fencecache.write_summary'::regclass::integer, 0);
+  PERFORM fencecache.lock_summaries();
   INSERT INTO fencecache.write_summary AS s (write_number, write_count, edit_number, folded_number, key)
   SELECT earlier.*, last.write_number, keys.key
     FROM (SELECT DISTINCT unnest(keys)) keys (key),
@@ -167,6 +224,7 @@ BEGIN
     FROM (SELECT * FROM fencecache.write_summary
            WHERE key >= prefix AND key > coalesce(cached.sweep_after_key, '')
              AND key < prefix || repeat(E'\U0010FFFF', 256) ORDER BY key LIMIT chunk_size) swept;
+  PERFORM fencecache.load_indexes(prefix) WHERE absent_keys <> '{}';
   absent_keys := fencecache.list_absent_keys(cached, absent_keys);
   IF absent_keys <> '{}' THEN
     changed_row_count := CASE cached.definition::json ->> 'kind'

@@ -1,14 +1,18 @@
 -- A fingerprint lists the catalog's facts through which values can change without firing a trigger.
 -- A fact is 'SUBJECT#STATE', or '!PROBLEM' if it means that changes can go unnoticed.
+-- digest.sql must cover every catalog row that a fact reads.
 
--- Returns the facts on which the text of a type's values depends. A change to a type locks no
--- table, so it can be made and undone during one read; xmin shows that.
-CREATE OR REPLACE FUNCTION fencecache.describe_type(type_id oid, subject text) RETURNS text[]
-LANGUAGE plpgsql STABLE AS $$
-DECLARE
-  first_user_oid CONSTANT oid := 16384;
+-- Whether the text of the type's values depends on nothing in the catalog.
+CREATE OR REPLACE FUNCTION fencecache.is_basic_type(type_id oid) RETURNS boolean LANGUAGE sql IMMUTABLE AS $$
+  SELECT type_id = ANY ('{bool,int2,int4,int8,float4,float8,numeric,text,varchar,bpchar,bytea,
+                          uuid,date,timestamp,timestamptz,json,jsonb}'::regtype[])
+$$;
+
+-- Returns the type, and those of which its values consist.
+CREATE OR REPLACE FUNCTION fencecache.list_used_types(type_id oid) RETURNS SETOF oid
+LANGUAGE plpgsql STABLE ROWS 1 AS $$
 BEGIN
-  RETURN ARRAY(
+  RETURN QUERY
     WITH RECURSIVE used (id) AS (
       SELECT type_id
       UNION
@@ -18,7 +22,18 @@ BEGIN
           UNION ALL SELECT rngsubtype FROM pg_range WHERE rngtypid = t.oid
           UNION ALL SELECT rngtypid FROM pg_range WHERE rngmultitypid = t.oid) part (id)
        WHERE part.id <> 0)
-    SELECT fact FROM used JOIN pg_type t ON t.oid = used.id, LATERAL (
+    TABLE used;
+END $$;
+
+-- Returns the facts on which the text of a type's values depends. A change to a type locks no
+-- table, so it can be made and undone during one read; xmin shows that.
+CREATE OR REPLACE FUNCTION fencecache.describe_type(type_id oid, subject text) RETURNS text[]
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  first_user_oid CONSTANT oid := 16384;
+BEGIN
+  RETURN ARRAY(
+    SELECT fact FROM fencecache.list_used_types(type_id) used (id) JOIN pg_type t ON t.oid = used.id, LATERAL (
       SELECT format('the type of %s#%s', subject, t.oid) WHERE t.oid >= first_user_oid
       UNION ALL
       SELECT format('the output function of %s#%s:%s', subject, oid, xmin)
@@ -68,6 +83,14 @@ BEGIN
   RETURN concat(jsonb_hash_extended(properties, 0), ':', library_version);
 END $$;
 
+-- Unlike to_regclass, this uses the statement's snapshot.
+CREATE OR REPLACE FUNCTION fencecache.find_source_id(source fencecache.source_table) RETURNS oid
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT oid FROM pg_class WHERE relname = source.table_name
+             AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = source.schema_name));
+END $$;
+
 -- Returns the facts of one table: its columns, and the storage and trigger of each partition. A
 -- trigger's xmin shows that it was disabled for a while. So can the xmin of a pg_class row, since
 -- nothing else remains of an update that turned relhastriggers off and on again.
@@ -88,8 +111,7 @@ BEGIN
     SELECT attrelid, attname, attnum, atttypid, attcollation, attgenerated, attnotnull, xmin AS row_version,
            source.key_types[array_position(source.key_columns, attname)] AS key_type
       FROM pg_attribute
-     WHERE attrelid = (SELECT oid FROM pg_class WHERE relname = source.table_name AND relnamespace =
-                         (SELECT oid FROM pg_namespace WHERE nspname = source.schema_name))
+     WHERE attrelid = fencecache.find_source_id(source)
        AND attnum > 0 AND NOT attisdropped
        AND (source.has_all_columns OR attname = ANY (source.column_names))
   LOOP
@@ -109,8 +131,7 @@ BEGIN
       facts := facts || format('the collation of column=%I of %s#%s', item.attname, subject,
         fencecache.describe_collation(item.attcollation, item.attname = ANY (source.sort_columns)));
     END IF;
-    IF item.atttypid <> ALL ('{bool,int2,int4,int8,float4,float8,numeric,text,varchar,bpchar,bytea,
-                               uuid,date,timestamp,timestamptz,json,jsonb}'::regtype[]) THEN
+    IF NOT fencecache.is_basic_type(item.atttypid) THEN
       facts := facts || fencecache.describe_type(
         item.atttypid, format('column=%I of %s', item.attname, subject));
     END IF;
@@ -210,16 +231,30 @@ BEGIN
                 WHERE id IN (SELECT virtualtransaction FROM pg_locks) AND (SELECT fencecache.has_current_history()));
 END $$;
 
--- Whether each visible change to these keys' values is in the outbox or in a batch.
-CREATE OR REPLACE FUNCTION fencecache.is_tracked(cached fencecache.cached_table) RETURNS boolean
+-- Whether the stored fingerprint describes the catalog, and no tracked writer has ended.
+CREATE OR REPLACE FUNCTION fencecache.has_current_fingerprint(prefix text) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN fencecache.find_problem(cached.fingerprint) IS NULL
-     AND cached.fingerprint = fencecache.list_facts(cached.key_prefix)
-     AND (cached.unrecorded_writers = '{}' OR cached.unrecorded_writers = fencecache.list_open_writers(cached.unrecorded_writers))
-     AND NOT EXISTS (SELECT FROM fencecache.bulk_write WHERE key_prefix IN (cached.key_prefix, '')
-                        AND transaction_id IS DISTINCT FROM pg_current_xact_id_if_assigned());
+  RETURN EXISTS (
+    SELECT FROM fencecache.cached_table
+     WHERE key_prefix = prefix AND fencecache.find_problem(fingerprint) IS NULL
+       AND fingerprint = fencecache.list_facts(prefix)
+       AND (unrecorded_writers = '{}' OR unrecorded_writers = fencecache.list_open_writers(unrecorded_writers)));
 END $$;
+
+-- Whether each visible change to the values of the prefix's keys is in the outbox or in a batch.
+CREATE OR REPLACE FUNCTION fencecache.is_prefix_tracked(prefix text) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN NOT EXISTS (SELECT FROM fencecache.bulk_write WHERE key_prefix IN (prefix, '')
+                        AND transaction_id IS DISTINCT FROM pg_current_xact_id_if_assigned())
+     AND coalesce((SELECT true FROM fencecache.catalog_digest d
+                    WHERE scope = 'prefix=' || prefix AND digest = fencecache.compute_digest(d)),
+                  fencecache.has_current_fingerprint(prefix));
+END $$;
+
+CREATE OR REPLACE FUNCTION fencecache.is_tracked(cached fencecache.cached_table) RETURNS boolean
+LANGUAGE sql STABLE AS 'SELECT fencecache.is_prefix_tracked(cached.key_prefix)';
 
 CREATE OR REPLACE FUNCTION fencecache.is_empty_partition(table_id oid) RETURNS boolean
 LANGUAGE plpgsql SET lock_timeout = '5ms' AS $$
@@ -346,9 +381,11 @@ DECLARE
   has_renumbered_write boolean;
   writer_ids text[];
   open_ids text[];
+  unverified CONSTANT record := fencecache.list_unverified_prefixes();
 BEGIN
   FOR prefix IN SELECT key_prefix FROM fencecache.cached_table
-                 WHERE fingerprint <> fencecache.list_facts(key_prefix) OR unrecorded_writers <> '{}'
+                 WHERE key_prefix = ANY (unverified.prefixes) AND CASE WHEN key_prefix = ANY (unverified.prefixes)
+                   THEN fingerprint <> fencecache.list_facts(key_prefix) OR unrecorded_writers <> '{}' END
                 UNION SELECT key_prefix FROM fencecache.bulk_write WHERE key_prefix <> ''
                 UNION SELECT key_prefix FROM fencecache.renumbered_write
   LOOP
@@ -368,6 +405,7 @@ BEGIN
       END IF;
     END IF;
     IF old_facts <> new_facts THEN
+      DELETE FROM fencecache.catalog_digest WHERE scope IN ('tables', 'prefix=' || prefix);
       cause := coalesce(fencecache.describe_change(old_facts, new_facts, has_renumbered_write), cause);
       -- A statement that is planned for the new fingerprint_id must not see an older catalog.
       PERFORM fencecache.await_catalog_invalidations();
@@ -400,4 +438,7 @@ BEGIN
      WHERE key_prefix = prefix;
     RETURN NEXT;
   END LOOP;
+  IF unverified.prefixes <> '{}' OR NOT unverified.has_table_digest THEN
+    PERFORM fencecache.store_digests(unverified.prefixes, unverified.has_table_digest);
+  END IF;
 END $$;

@@ -5,3 +5,23 @@ ALTER TABLE fencecache.cached_table ADD unrecorded_writers text[] NOT NULL DEFAU
 
 -- The versions of pg_class rows that confirm_migration has accepted.
 CREATE TABLE fencecache.confirmed_class (class_id oid PRIMARY KEY, row_version xid NOT NULL);
+
+-- See digest.sql.
+CREATE TABLE fencecache.catalog_digest (
+  -- 'prefix=KEY_PREFIX'; 'tables' for all prefixes but omitted_prefixes; or 'schema' for our own objects.
+  scope text COLLATE "C" PRIMARY KEY,
+  digest text NOT NULL,
+  omitted_prefixes text[],
+  member_ids oid[] NOT NULL,  -- The tables and their partitions.
+  parent_ids oid[] NOT NULL,
+  collation_ids oid[] NOT NULL,
+  sort_collation_ids oid[] NOT NULL,
+  type_ids oid[] NOT NULL,
+  composite_ids oid[] NOT NULL,
+  namespace_row_ids tid[] NOT NULL,
+  class_row_ids tid[] NOT NULL,
+  trigger_row_ids tid[] NOT NULL,
+  attribute_row_ids tid[] NOT NULL,
+  index_row_ids tid[] NOT NULL,
+  function_row_ids tid[] NOT NULL
+) WITH (toast_tuple_target = 8160);

@@ -84,6 +84,7 @@ $$;
 
 -- Accepts the current objects as those of the installer.
 CREATE OR REPLACE FUNCTION fencecache.store_schema_state() RETURNS void LANGUAGE sql AS $$
+  SELECT fencecache.delete_digests();
   UPDATE fencecache.schema_state
      SET row_version_hash = fencecache.hash_row_versions(function_names),
          definition_hash = fencecache.hash_definitions(function_names)
@@ -100,6 +101,7 @@ BEGIN
   UPDATE fencecache.schema_state SET row_version_hash = fencecache.hash_row_versions(function_names)
    WHERE row_version_hash <> fencecache.hash_row_versions(function_names);
   IF FOUND THEN
+    PERFORM fencecache.delete_digests();
     UPDATE fencecache.source_table SET is_schema_altered = (SELECT fencecache.is_schema_altered()) WHERE true;
     PERFORM fencecache.record_bulk_write('{""}');
     PERFORM fencecache.await_catalog_invalidations();
@@ -129,7 +131,10 @@ DECLARE
   last_number CONSTANT bigint := fencecache.get_next_write_number() - 1;
 BEGIN
   PERFORM fencecache.require_complete_restore(), set_config('fencecache.is_own_write', 'on', true);
-  PERFORM fencecache.detect_schema_change();
+  IF NOT fencecache.has_current_digest('schema') THEN
+    PERFORM fencecache.detect_schema_change();
+    PERFORM fencecache.store_schema_digest();
+  END IF;
   DELETE FROM fencecache.bulk_write WHERE key_prefix = '';
   IF FOUND OR last_number < head.next_write_number OR last_number % 2 <> 0 THEN
     -- As in record_changes.

@@ -6,29 +6,45 @@ LANGUAGE sql IMMUTABLE AS 'SELECT 12000';
 -- that follow the given one in the order of the index outbox_order.
 CREATE OR REPLACE FUNCTION fencecache.list_writes(
   from_snapshot pg_snapshot, to_snapshot pg_snapshot,
-  after_id xid8 = '0', after_write_id bigint = 0)
-RETURNS SETOF fencecache.outbox LANGUAGE sql STABLE AS $$
-  (SELECT * FROM fencecache.outbox
+  after_id xid8 = '0', after_write_id bigint = 0, page_size integer = fencecache.get_page_size())
+RETURNS TABLE (row_id tid, transaction_id xid8, write_id bigint, key text) LANGUAGE sql STABLE AS $$
+  (SELECT ctid, transaction_id, write_id, key FROM fencecache.outbox
     WHERE transaction_id = after_id AND write_id > after_write_id
     ORDER BY transaction_id, write_id)
   UNION ALL
-  (SELECT * FROM fencecache.outbox
+  (SELECT ctid, transaction_id, write_id, key FROM fencecache.outbox
     WHERE transaction_id = ANY (ARRAY(
             SELECT id FROM pg_snapshot_xip(from_snapshot) id
              WHERE id > after_id AND pg_visible_in_snapshot(id, to_snapshot)))
     ORDER BY transaction_id, write_id)
   UNION ALL
-  (SELECT * FROM fencecache.outbox
+  (SELECT ctid, transaction_id, write_id, key FROM fencecache.outbox
     WHERE transaction_id >= pg_snapshot_xmax(from_snapshot) AND transaction_id > after_id
       AND transaction_id < pg_snapshot_xmax(to_snapshot)
       AND pg_visible_in_snapshot(transaction_id, to_snapshot)
     ORDER BY transaction_id, write_id)
-  LIMIT fencecache.get_page_size()
+  LIMIT page_size
 $$;
 
 CREATE OR REPLACE FUNCTION fencecache.lock_log() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM pg_advisory_xact_lock('fencecache.batch'::regclass::integer, 0);
+END $$;
+
+-- Returns a text that changes when a transaction ends, or NULL if a round can have work without that.
+-- After a round that found nothing, none is needed while the text from before that round is returned.
+CREATE OR REPLACE FUNCTION fencecache.get_idle_state() RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (
+    SELECT concat_ws(' ', pg_current_snapshot(), history_id, current_setting('lc_monetary'))
+      FROM fencecache.crash_marker
+     WHERE fencecache.has_current_history()
+       AND fencecache.get_timeline_stamp() = pg_sequence_last_value('fencecache.confirmed_timeline')
+       AND NOT EXISTS (TABLE fencecache.bulk_write) AND NOT fencecache.has_due_listing()
+       -- A tracked writer can end without a transaction id.
+       AND EXISTS (SELECT FROM fencecache.catalog_digest WHERE scope = 'tables' AND NOT EXISTS (
+                     SELECT FROM fencecache.cached_table
+                      WHERE key_prefix = ANY (omitted_prefixes) AND unrecorded_writers <> '{}')));
 END $$;
 
 -- Gives a position to every visible write and returns the last batch. The commit flushes the WAL,

@@ -25,3 +25,19 @@ BEGIN
   EXECUTE statement;
   PERFORM fencecache.use_own_settings();
 END $$;
+
+-- A session parses the body of a SQL function in an index expression or predicate when it first plans a
+-- query of the table, and keeps the result. This makes it do so with the role's search_path.
+CREATE OR REPLACE FUNCTION fencecache.load_indexes(prefix text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  statements CONSTANT text := (
+    SELECT string_agg(DISTINCT format('SELECT FROM %I.%I LIMIT 0', schema_name, table_name), '; ')
+      FROM fencecache.source_table WHERE key_prefix = prefix);
+BEGIN
+  -- Without use_own_settings, the session has the role's settings already.
+  IF statements IS NOT NULL AND current_setting('fencecache.role_quoting', true) <> '' THEN
+    PERFORM fencecache.use_role_settings();
+    EXECUTE statements;
+    PERFORM fencecache.use_own_settings();
+  END IF;
+END $$;

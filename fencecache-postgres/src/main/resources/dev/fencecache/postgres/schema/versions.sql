@@ -42,10 +42,15 @@ RETURNS TABLE (write_number bigint, write_count bigint, edit_number bigint, fore
 $$;
 
 -- Returns the version of a key with one write of this number, less 1. With 0, the key has no write.
+CREATE OR REPLACE FUNCTION fencecache.compute_version(
+  version_offset bigint, fork_numbers bigint[], fork_offsets bigint[], write_number bigint)
+RETURNS bigint LANGUAGE sql IMMUTABLE AS $$
+  SELECT version_offset + write_number + coalesce(fork_offsets[width_bucket(write_number, fork_numbers)], 0)
+$$;
+
 CREATE OR REPLACE FUNCTION fencecache.compute_version(cached fencecache.cached_table, write_number bigint)
 RETURNS bigint LANGUAGE sql IMMUTABLE AS $$
-  SELECT cached.version_offset + write_number
-         + coalesce(cached.fork_offsets[width_bucket(write_number, cached.fork_numbers)], 0)
+  SELECT fencecache.compute_version(cached.version_offset, cached.fork_numbers, cached.fork_offsets, write_number)
 $$;
 
 CREATE OR REPLACE FUNCTION fencecache.get_version(cached fencecache.cached_table, written_key text)

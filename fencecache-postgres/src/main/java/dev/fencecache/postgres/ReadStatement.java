@@ -1,0 +1,162 @@
+package dev.fencecache.postgres;
+
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.postgres.jdbc.Row;
+import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.schema.Definition;
+import dev.fencecache.postgres.schema.KeyColumns;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The SQL that reads values of one table or view, with their versions and the last batch, in one
+ * snapshot. Immutable.
+ *
+ * <p>PostgreSQL fixes a statement's partitions and enum constants before it takes the snapshot, and
+ * no lock keeps them current. Each statement therefore names the one fingerprint under which it
+ * yields rows, so that it is parsed and planned after that fingerprint was stored.
+ *
+ * <p>The read must be a top-level statement: its snapshot is then taken after its locks, and so
+ * after a table rewrite that it waited for. A snapshot from before the rewrite sees an empty table.
+ */
+final class ReadStatement {
+  /**
+   * What a statement is generated for.
+   *
+   * @param loadsIndexes whether it first calls {@code fencecache.load_indexes}
+   */
+  record Target(
+      Definition definition,
+      String fingerprintId,
+      boolean hasUserType,
+      boolean hasPartitions,
+      boolean loadsIndexes) {}
+
+  /** Has the columns of {@code head}, which are the same for all keys. */
+  private static final String HEAD_QUERY =
+      """
+      SELECT b.history_id, b.position, b.snapshot, t.key_prefix, t.version_offset, t.fork_numbers,
+             t.fork_offsets, %s AS delay
+        FROM (SELECT * FROM fencecache.batch ORDER BY position DESC LIMIT 1) b, fencecache.cached_table t
+       WHERE t.key_prefix = ? AND t.fingerprint_id = '%s' AND fencecache.is_tracked(t)
+         AND (SELECT definition_id FROM fencecache.installation) = ?::uuid""";
+
+  private static final String RESULT_QUERY =
+      """
+      SELECT w.index, w.value, w.total_bytes, head.history_id, head.position, head.delay, v.unsequenced_id,
+             CASE WHEN v.unsequenced_id IS NOT NULL THEN head.key_prefix || w.primary_key END AS unsequenced_key,
+             CASE WHEN v.unsequenced_id IS NOT NULL AND NOT pg_is_in_recovery()
+                  THEN NOT (SELECT fencecache.has_current_history()) ELSE false END AS follows_history,
+             CASE WHEN v.is_collectable THEN head.key_prefix || w.primary_key END AS collectable_key,
+             fencecache.compute_version(head.version_offset, head.fork_numbers, head.fork_offsets, v.write_number)
+               + v.write_count AS version
+        FROM %s, fencecache.summarize_writes(head.key_prefix || w.primary_key, head.snapshot) v""";
+
+  private static final String ONE_KEY_SOURCE =
+      """
+      (%s OFFSET 0) head,
+      (SELECT 1, primary_key, value, coalesce(octet_length(value), 0)
+         FROM (SELECT w.primary_key, %s AS value FROM (SELECT ?::text) w (primary_key) OFFSET 0) computed
+      ) w (index, primary_key, value, total_bytes)""";
+
+  /** The recursion computes one value per step, so that none is computed beyond the byte limit. */
+  private static final String MANY_KEY_SOURCES =
+      """
+      WITH RECURSIVE head AS MATERIALIZED (%s),
+      fetched (index, primary_key, value, total_bytes) AS (
+        SELECT 0, NULL::text, NULL::bytea, 0 FROM head
+        UNION ALL
+        SELECT previous.index + 1, w.primary_key, computed.value,
+               previous.total_bytes + coalesce(octet_length(computed.value), 0)
+          FROM fetched previous,
+               LATERAL (SELECT (?::text[])[previous.index + 1] OFFSET 0) w (primary_key),
+               LATERAL (SELECT %s OFFSET 0) computed (value)
+         WHERE previous.index < ? AND previous.total_bytes <= ?)
+      """;
+
+  /** Values are printed with the current labels and field names, not with the snapshot's. */
+  private static final String TYPE_CHECK =
+      """
+      ; SELECT true FROM fencecache.cached_table
+         WHERE key_prefix = %s AND fingerprint_id = '%s'
+           AND (fencecache.has_current_digest('prefix=' || key_prefix)
+                OR fingerprint = fencecache.list_facts(key_prefix))""";
+
+  private final Target target;
+  private final String oneKeySql;
+  private final String manyKeySql;
+
+  ReadStatement(
+      Target target,
+      Function<KeyColumns, String> conditionFactory,
+      Duration lockTimeout,
+      Duration statementTimeout) {
+    this.target = target;
+    String head =
+        HEAD_QUERY.formatted(target.definition.createDelayExpression(), target.fingerprintId);
+    String value =
+        "CASE WHEN w.primary_key IS NOT NULL THEN substr(%s, 1, %s) END"
+            .formatted(
+                target.definition.createValueExpression(conditionFactory),
+                Limits.MAX_VALUE_BYTES + 1);
+    oneKeySql =
+        wrapQuery(
+            RESULT_QUERY.formatted(ONE_KEY_SOURCE.formatted(head, value)),
+            lockTimeout,
+            statementTimeout);
+    manyKeySql =
+        wrapQuery(
+            MANY_KEY_SOURCES.formatted(head, value)
+                + RESULT_QUERY.formatted("head JOIN fetched w ON w.index > 0"),
+            lockTimeout,
+            statementTimeout);
+  }
+
+  Target getTarget() {
+    return target;
+  }
+
+  /**
+   * Returns a row per primary key, in any order, until the values exceed {@code maxBytes}. Returns
+   * none unless the fingerprint describes the catalog, which has {@code definitionId}.
+   */
+  List<Row> queryRows(
+      Connection connection,
+      String definitionId,
+      Collection<@Nullable String> primaryKeys,
+      long maxBytes)
+      throws SQLException {
+    String prefix = target.definition.keyPrefix();
+    String[] keys = primaryKeys.toArray(new String[0]);
+    List<List<Row>> resultSets =
+        keys.length == 1
+            ? Sql.runStatements(connection, oneKeySql, prefix, definitionId, keys[0])
+            : Sql.runStatements(
+                connection, manyKeySql, prefix, definitionId, keys, keys.length, maxBytes);
+    return resultSets.stream().anyMatch(List::isEmpty)
+        ? List.of()
+        : resultSets.get(target.loadsIndexes ? 2 : 1);
+  }
+
+  private String wrapQuery(String query, Duration lockTimeout, Duration statementTimeout) {
+    String prefix = Sql.quoteLiteral(target.definition.keyPrefix());
+    return Sql.wrapInTransaction(
+        (target.loadsIndexes ? "SELECT fencecache.load_indexes(" + prefix + ");" : "")
+            + query
+            + (target.hasUserType ? TYPE_CHECK.formatted(prefix, target.fingerprintId) : ""),
+        "lock_timeout=" + lockTimeout.toMillis(),
+        "statement_timeout=" + statementTimeout.toMillis(),
+        // The fetched values must not spill to a temporary file.
+        "work_mem=32MB",
+        // Every instance must print a version of a row as the same bytes.
+        "TimeZone=UTC",
+        "IntervalStyle=iso_8601",
+        "bytea_output=hex",
+        "extra_float_digits=1");
+  }
+}
