@@ -111,11 +111,17 @@ class ListingCommandsIT extends DatabaseFixture {
     CommandResult refusal = CommandResult.runCommand(command);
     refusal.assertError(ExitCodes.USAGE, "aggregate=reviews");
 
-    server.runSql(refusal.errorOutput().substring(refusal.errorOutput().indexOf("CREATE")).strip().split(";"));
+    server.runSql(
+        refusal
+            .errorOutput()
+            .substring(refusal.errorOutput().indexOf("CREATE"))
+            .strip()
+            .split(";"));
 
     CommandResult installation = CommandResult.runCommand(command);
     installation.assertSuccess();
-    assertThat(installation.errorOutput()).contains("view=all has neither \"limit\" nor \"page_size\"");
+    assertThat(installation.errorOutput())
+        .contains("view=all has neither \"limit\" nor \"page_size\"");
   }
 
   private static String readPage(FenceCacheClient client, int page) {

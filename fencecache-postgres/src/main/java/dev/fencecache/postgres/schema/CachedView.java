@@ -2,6 +2,7 @@ package dev.fencecache.postgres.schema;
 
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.ViewOptions.AggregateOptions;
+import dev.fencecache.postgres.schema.ViewOptions.AncestorOptions;
 import dev.fencecache.postgres.schema.ViewOptions.JoinOptions;
 import dev.fencecache.postgres.schema.ViewOptions.ReferenceOptions;
 import java.util.ArrayList;
@@ -38,8 +39,12 @@ public record CachedView(
     aggregates = Objects.requireNonNullElse(aggregates, List.of());
   }
 
-  /** The field {@code name} holds the key of another view, which is in the columns {@code key}. */
-  public record Reference(String name, String viewName, KeyColumns key) {}
+  /**
+   * The field {@code name} holds the key of another view, which is in the columns {@code key}.
+   *
+   * @param page the last part of that key if the view has pages
+   */
+  public record Reference(String name, String viewName, KeyColumns key, @Nullable String page) {}
 
   static String toKeyPrefix(String viewName) {
     return viewName + ":";
@@ -127,6 +132,10 @@ public record CachedView(
     return listing == null ? null : listing.paging();
   }
 
+  List<Ancestors> listAncestors() {
+    return listing == null ? List.of() : listing.ancestors();
+  }
+
   boolean usesClock() {
     return selection.filters().stream().anyMatch(Filter::usesClock)
         || aggregates.stream().anyMatch(Aggregate::usesClock);
@@ -142,7 +151,8 @@ public record CachedView(
     return Stream.of(
             references.stream().map(Reference::name),
             embeds.stream().map(CachedView::name),
-            aggregates.stream().map(aggregate -> aggregate.join().name()))
+            aggregates.stream().map(aggregate -> aggregate.join().name()),
+            listAncestors().stream().map(Ancestors::name))
         .flatMap(Function.identity())
         .toList();
   }
@@ -158,7 +168,8 @@ public record CachedView(
         references.stream()
             .map(
                 reference ->
-                    new ReferenceOptions(reference.name, reference.viewName, reference.key.names()))
+                    new ReferenceOptions(
+                        reference.name, reference.viewName, reference.key.names(), reference.page))
             .toList(),
         embeds.stream().map(CachedView::toOptions).toList(),
         listing == null ? List.of() : listing.joins().stream().map(JoinOptions::of).toList(),
@@ -168,6 +179,12 @@ public record CachedView(
                     new AggregateOptions(
                         JoinOptions.of(aggregate.join()), aggregate.filters(), aggregate.outputs()))
             .toList(),
+        listAncestors().stream()
+            .map(
+                path ->
+                    new AncestorOptions(
+                        path.name(), path.parentKey().names(), path.selection(), path.maxDepth()))
+            .toList(),
         findPaging());
   }
 
@@ -175,11 +192,7 @@ public record CachedView(
   SourceBuilder createSourceBuilder() {
     var source = new SourceBuilder(table, key);
     key.names().forEach(source::addFixedColumn);
-    if (selection.columnNames() == null) {
-      source.addAllColumns(listNestedFieldNames());
-    } else {
-      selection.columnNames().forEach(source::addColumn);
-    }
+    source.addColumns(selection, listNestedFieldNames());
     for (Filter filter : selection.filters()) {
       source.addFilter(filter.column(), filter);
       if (filter.fixesColumn() && !filter.values().isEmpty()) {

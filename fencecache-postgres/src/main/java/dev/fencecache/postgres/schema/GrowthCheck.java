@@ -58,7 +58,9 @@ final class GrowthCheck {
       double rowCount = countRows(view) * (part.equals(view) ? 1 : countRows(part));
       for (Reference reference : part.references()) {
         Expansion target =
-            computeExpansion(Objects.requireNonNull(viewsByName.get(reference.viewName())));
+            Paging.COUNT_PART.equals(reference.page())
+                ? new Expansion(1, 1)
+                : computeExpansion(Objects.requireNonNull(viewsByName.get(reference.viewName())));
         keyCount += rowCount * target.keyCount;
         levelCount = Math.max(levelCount, target.levelCount);
       }

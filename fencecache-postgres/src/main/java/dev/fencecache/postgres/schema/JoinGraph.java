@@ -5,11 +5,12 @@ import dev.fencecache.postgres.schema.Selection.SortKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The tables of a listing. Source 0 is the view's own table, and its joins, aggregates and embeds
- * follow. Each of those has one parent, through which a written row leads to the roots that it
- * affects: the table of its first {@code on} column.
+ * The tables of a listing. Source 0 is the view's own table, and its joins, aggregates, embeds and
+ * ancestors follow. Each of those has one parent, through which a written row leads to the roots
+ * that it affects: the table of its first {@code on} column.
  */
 final class JoinGraph {
   /** A column of a joined table or of the view's own, or an output of an aggregate. */
@@ -39,6 +40,14 @@ final class JoinGraph {
     for (CachedView embed : view.embeds()) {
       joins.add(new Join(embed.name(), embed.table(), embed.key(), listing.rootKey().names()));
     }
+    for (Ancestors path : listing.ancestors()) {
+      joins.add(new Join(path.name(), view.table(), listing.rootKey(), path.parentKey().names()));
+    }
+  }
+
+  @Nullable Ancestors findAncestors(int sourceIndex) {
+    int index = sourceIndex - (getSourceCount() - listing.ancestors().size());
+    return index < 0 ? null : listing.ancestors().get(index);
   }
 
   int getSourceCount() {
@@ -97,6 +106,9 @@ final class JoinGraph {
       sources.add(aggregate.createSourceBuilder(getEdge(sources.size()).childKey));
     }
     view.embeds().forEach(embed -> sources.add(embed.createSourceBuilder()));
+    for (Ancestors path : listing.ancestors()) {
+      sources.add(path.createSourceBuilder(view.table(), listing.rootKey()));
+    }
     joins.forEach(join -> addKeys(sources, join.parentColumns(), join.key().types()));
     addKeys(sources, view.key().names(), view.key().types());
     view.references()

@@ -39,6 +39,10 @@ public record KeyColumns(List<String> names, List<KeyType> types) {
                 });
   }
 
+  boolean supportsLookup() {
+    return types.stream().allMatch(KeyType::supportsLookup);
+  }
+
   /** Returns the form of a key after its prefix, such as {@code <bigint>:<text>}. */
   String describeForm() {
     return joinParts(":", index -> "<" + types.get(index).getSqlName() + ">");
@@ -55,8 +59,14 @@ public record KeyColumns(List<String> names, List<KeyType> types) {
     return "pg_catalog.concat(%s, %s)".formatted(quoteLiteral(prefix), parts);
   }
 
-  /** Returns the arguments of {@code concat} for the text that {@link #hasCanonicalParts}. */
-  String createEncodedParts(String qualifier) {
+  /** Returns the SQL for the text between the prefix and the page number in a page's key. */
+  String createPagePrefix(String qualifier) {
+    return names.isEmpty()
+        ? "''::text"
+        : "concat(%s, ':')".formatted(createEncodedParts(qualifier));
+  }
+
+  private String createEncodedParts(String qualifier) {
     return joinParts(", ':', ", index -> encodePart(qualifier, index));
   }
 
@@ -116,7 +126,7 @@ public record KeyColumns(List<String> names, List<KeyType> types) {
   private String encodePart(String qualifier, int index) {
     KeyType type = types.get(index);
     String text = formatPart(qualifier, index);
-    return type == KeyType.TEXT || type == KeyType.TIMESTAMPTZ
+    return type.needsEncoding()
         ? "pg_catalog.replace(pg_catalog.replace(pg_catalog.concat("
             + text
             + ") COLLATE pg_catalog.\"C\", '%', '%25'), ':', '%3A')"

@@ -11,6 +11,10 @@ public enum KeyType {
   BIGINT("0|-?[1-9][0-9]{0,18}"),
   TEXT("[^\\x00]*"),
   UUID("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"),
+  BOOL("true|false"),
+  BPCHAR("([^\\x00]*[^\\x00 ])?"),
+  ENUM("[^\\x00]*"),
+  CITEXT("[^\\x00]*"),
   DATE(createDateForm("")),
   TIMESTAMPTZ(createDateForm("T([01][0-9]|2[0-3])(:[0-5][0-9]){2}(\\.[0-9]{0,5}[1-9])?Z"));
 
@@ -25,6 +29,19 @@ public enum KeyType {
   }
 
   /**
+   * Returns whether a cast of the text finds the rows. That needs a user's type or operator for an
+   * enum and {@code citext}, so only a listing, which stores each key's text, has such keys.
+   */
+  boolean supportsLookup() {
+    return this != ENUM && this != CITEXT;
+  }
+
+  /** Returns whether the text can have the characters that a key of several parts encodes. */
+  boolean needsEncoding() {
+    return this != BIGINT && this != UUID && this != BOOL && this != DATE;
+  }
+
+  /**
    * Returns whether {@link #createTextExpression} prints some value as {@code text}. Another
    * spelling, such as {@code 007}, must not find the row, because no invalidation would name it.
    */
@@ -33,7 +50,7 @@ public enum KeyType {
     return matcher.matches()
         && switch (this) {
           case BIGINT -> new BigInteger(text).bitLength() < Long.SIZE;
-          case TEXT, UUID -> true;
+          case TEXT, UUID, BOOL, BPCHAR, ENUM, CITEXT -> true;
           case DATE -> isValidDate(matcher, 5_874_897);
           case TIMESTAMPTZ -> isValidDate(matcher, 294_276);
         };
@@ -49,7 +66,11 @@ public enum KeyType {
         "(pg_catalog.array_larger(ARRAY[%s], '{}'::pg_catalog.%s[]))[1]"
             .formatted(column, getSqlName());
     return switch (this) {
-      case BIGINT, TEXT, UUID -> column;
+      case BIGINT, TEXT, UUID, ENUM -> column;
+      case BOOL -> "CASE WHEN " + checked + " THEN 'true' ELSE 'false' END";
+      case BPCHAR -> "pg_catalog.rtrim(pg_catalog.concat(" + column + "))";
+      case CITEXT ->
+          "pg_catalog.lower(pg_catalog.concat(" + column + ") COLLATE pg_catalog.\"default\")";
       case DATE -> createIsoText(checked);
       case TIMESTAMPTZ ->
           "pg_catalog.regexp_replace(%s, 'T[0-9:.]+', E'\\\\&Z')"
@@ -61,7 +82,8 @@ public enum KeyType {
   String createImmutableCast(String text) {
     return switch (this) {
       case BIGINT -> text + "::bigint";
-      case TEXT, UUID -> text + "::pg_catalog." + getSqlName();
+      case TEXT, UUID, BOOL, BPCHAR -> text + "::pg_catalog." + getSqlName();
+      case ENUM, CITEXT -> throw new IllegalStateException("type=" + this + " has no cast");
       case DATE -> "fencecache.parse_date(" + text + ")";
       case TIMESTAMPTZ -> "fencecache.parse_timestamp(" + text + ")";
     };

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The further parts of a view whose items rounds store in an entry table; see {@code listing.sql}.
  *
- * @param rootKey the columns that identify a row of the view's own table, or its duplicates
+ * @param rootKey the columns that identify a row of the view's own table, or a few rows
  * @param hasPrimaryKey whether {@code rootKey} is the primary key
  * @param sortColumns parallel to the view's sort keys
  */
@@ -14,6 +14,7 @@ public record Listing(
     KeyColumns rootKey,
     boolean hasPrimaryKey,
     List<Join> joins,
+    List<Ancestors> ancestors,
     List<SortColumn> sortColumns,
     @Nullable Paging paging) {
 

@@ -57,9 +57,13 @@ final class ListingQueries {
     var sql = new StringBuilder();
     for (int sourceIndex = 1; sourceIndex < graph.getSourceCount(); sourceIndex++) {
       Edge edge = graph.getEdge(sourceIndex);
-      var lookups =
-          new ArrayList<>(
-              List.of(createLookup(edge.parentIndex(), edge.parentKey().createCondition())));
+      Ancestors ancestors = graph.findAncestors(sourceIndex);
+      var lookups = new ArrayList<String>();
+      lookups.add(
+          ancestors == null
+              ? createLookup(edge.parentIndex(), edge.parentKey().createCondition())
+              : "LATERAL (%s) t0"
+                  .formatted(ancestors.createDescendantQuery(view.table(), listing.rootKey())));
       while (edge.parentIndex() != 0) {
         String childRow = "t" + edge.parentIndex() + ".";
         edge = graph.getEdge(edge.parentIndex());
@@ -155,7 +159,7 @@ final class ListingQueries {
       if (listing.sortColumns().get(index).collation() != null) {
         Column column = graph.resolveColumn(view.selection().sortKeys().get(index).column());
         tests.add(
-            "pg_collation_for((NULL::%s).%s) = pg_collation_for((NULL::%s).%s)"
+            "pg_collation_for((NULL::%s).%s) COLLATE \"C\" = pg_collation_for((NULL::%s).%s)"
                 .formatted(
                     graph.getTable(column.sourceIndex()).toSql(),
                     quoteIdentifier(column.name()),
@@ -178,15 +182,11 @@ final class ListingQueries {
             });
   }
 
-  /** A page's key is that of its list, followed by its number. */
   private String createListKey() {
     KeyColumns key = view.key();
-    if (key.names().isEmpty()) {
-      return "''::text";
-    }
     return listing.paging() == null
         ? key.createKeyExpression("", "t.")
-        : "concat(%s, ':')".formatted(key.createEncodedParts("t."));
+        : key.createPagePrefix("t.");
   }
 
   /** Returns the nearest time, on one side of the clock, at which the entry can change. */

@@ -30,7 +30,7 @@ final class ReferenceCheck {
   private void checkView(CachedView view) {
     if (path.contains(view.name())) {
       throw new IllegalArgumentException(
-          "the references %s -> %s form a cycle; refer to a view that lacks the reference back"
+          "the references %s -> %s form a cycle; refer to a view that lacks the reference back, or use \"ancestors\""
               .formatted(
                   String.join(" -> ", path.subList(path.indexOf(view.name()), path.size())),
                   view.name()));
@@ -49,10 +49,16 @@ final class ReferenceCheck {
       throw new IllegalArgumentException(
           "%s needs view=%s, but the views would be %s"
               .formatted(subject, reference.viewName(), viewsByName.keySet()));
-    } else if (target.findPaging() != null) {
+    }
+    Paging paging = target.findPaging();
+    String page = reference.page();
+    if (paging == null ? page != null : page == null || !paging.acceptsPart(page)) {
       throw new IllegalArgumentException(
-          "%s needs a view without pages, but %s has \"page_size\""
-              .formatted(subject, target.describeName()));
+          paging == null
+              ? "%s has page=%s, but %s has no pages"
+                  .formatted(subject, page, target.describeName())
+              : "%s needs \"page\": \"count\" or a number from 1 to max_pages=%d of %s"
+                  .formatted(subject, paging.maxPageCount(), target.describeName()));
     } else if (!target.key().types().equals(reference.key().types())) {
       throw new IllegalArgumentException(
           "%s has on=%s of the form %s, but the key %s of %s has the form %s"

@@ -30,6 +30,15 @@ final class SourceBuilder {
     columnNames.add(name);
   }
 
+  /** Adds the columns of a {@code selection} from this table alone. See {@link #addAllColumns}. */
+  void addColumns(Selection selection, List<String> otherFieldNames) {
+    if (selection.columnNames() == null) {
+      addAllColumns(otherFieldNames);
+    } else {
+      columnNames.addAll(selection.columnNames());
+    }
+  }
+
   /** {@code otherFieldNames} must not become the names of columns. */
   void addAllColumns(List<String> otherFieldNames) {
     allColumns = true;

@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Decides from the system catalogs whether and how a table can be cached. Its methods throw {@link
@@ -46,6 +47,8 @@ final class TableInspector {
       """
       SELECT a.attname, format_type(a.atttypid, NULL) AS type, a.attnotnull,
              format_type(base.oid, -1) AS base_type, base.typtype = 'e' AS is_enum,
+             CASE WHEN t.typtype = 'e' THEN 'enum' WHEN t.typname = 'citext' THEN 'citext'
+                  ELSE format_type(a.atttypid, NULL) END AS key_type,
              a.attgenerated = 'v' AS is_virtual, NOT l.collisdeterministic AS is_nondeterministic,
              l.oid::regcollation::text AS collation,
              array_position(k.conkey, a.attnum) AS key_position, k.condeferrable
@@ -55,6 +58,9 @@ final class TableInspector {
         LEFT JOIN pg_collation l ON l.oid = a.attcollation
        WHERE a.attrelid = to_regclass(?) AND a.attnum > 0 AND NOT a.attisdropped ORDER BY a.attnum
       """;
+
+  private static final Set<KeyType> VIEW_KEY_TYPES =
+      Set.of(KeyType.BOOL, KeyType.BPCHAR, KeyType.ENUM, KeyType.CITEXT);
 
   private final String requestedName;
   private final TableName table;
@@ -137,6 +143,14 @@ final class TableInspector {
 
   private CachedTable defineTable(TableOptions options) {
     KeyColumns key = defineKey(getPrimaryKey());
+    for (int index = 0; index < key.names().size(); index++) {
+      if (VIEW_KEY_TYPES.contains(key.types().get(index))) {
+        String name = key.names().get(index);
+        throw createError(
+            "has the key column=%s of type=%s, which only the key of a view may have"
+                .formatted(name, getColumn(name).getString("type")));
+      }
+    }
     if (columns.getFirst().isTrue("condeferrable")) {
       throw createError("has a deferrable primary key, so two rows can share a key");
     }
@@ -166,15 +180,19 @@ final class TableInspector {
     if (column.isTrue("is_nondeterministic")) {
       throw createError("has the key column=" + name + " with a nondeterministic collation");
     }
-    return switch (column.getString("type")) {
+    return switch (column.getString("key_type")) {
       case "smallint", "integer", "bigint" -> KeyType.BIGINT;
       case "text", "character varying" -> KeyType.TEXT;
       case "uuid" -> KeyType.UUID;
+      case "boolean" -> KeyType.BOOL;
+      case "character" -> KeyType.BPCHAR;
+      case "enum" -> KeyType.ENUM;
+      case "citext" -> KeyType.CITEXT;
       case "date" -> KeyType.DATE;
       case "timestamp with time zone" -> KeyType.TIMESTAMPTZ;
       case String type ->
           throw createError(
-              "has the key column=%s of type=%s; an integer type, text, varchar, uuid, date or timestamptz is required"
+              "has the key column=%s of type=%s; an integer type, text, varchar, uuid, date or timestamptz is required, or for a view boolean, char, citext or an enum"
                   .formatted(name, type));
     };
   }

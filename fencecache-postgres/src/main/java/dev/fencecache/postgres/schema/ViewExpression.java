@@ -77,6 +77,13 @@ final class ViewExpression {
               view.aggregates().get(index).join().name(),
               "convert_to(" + aggregateFactory.apply(index) + "::text, 'UTF8')"));
     }
+    Listing listing = view.listing();
+    if (listing != null) {
+      for (Ancestors ancestors : listing.ancestors()) {
+        fields.add(
+            createField(ancestors.name(), ancestors.createValue(view.table(), listing.rootKey())));
+      }
+    }
     if (fields.isEmpty()) {
       return "convert_to(row_to_json(r.*)::text, 'UTF8')";
     }
@@ -98,10 +105,17 @@ final class ViewExpression {
 
   private static String createKey(Reference reference) {
     String prefix = CachedView.toKeyPrefix(reference.viewName());
+    KeyColumns columns = reference.key();
+    String key =
+        reference.page() == null
+            ? columns.createKeyExpression(prefix, "t.")
+            : "concat(%s, %s, %s)"
+                .formatted(
+                    Sql.quoteLiteral(prefix),
+                    columns.createPagePrefix("t."),
+                    Sql.quoteLiteral(reference.page()));
     return "CASE WHEN %s THEN %s ELSE 'null' END"
-        .formatted(
-            reference.key().createNotNullTest("t."),
-            createReference(reference.key().createKeyExpression(prefix, "t.")));
+        .formatted(columns.createNotNullTest("t."), createReference(key));
   }
 
   private static String quoteBytes(String text) {

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.fencecache.postgres.schema.Filter.Operator;
 import dev.fencecache.postgres.schema.Selection.SortKey;
 import dev.fencecache.postgres.schema.ViewOptions.AggregateOptions;
+import dev.fencecache.postgres.schema.ViewOptions.AncestorOptions;
 import dev.fencecache.postgres.schema.ViewOptions.JoinOptions;
 import dev.fencecache.postgres.schema.ViewOptions.ReferenceOptions;
 import java.io.IOException;
@@ -47,6 +48,8 @@ public final class ViewFile {
   private static final Pattern SORT_KEY =
       Pattern.compile("(?is)(.+?)(?:\\s+(?:asc|(desc)))?(?:\\s+nulls\\s+(first|last))?");
   private static final int DEFAULT_MAX_PAGE_COUNT = 20;
+  private static final int DEFAULT_DEPTH = 10;
+  private static final int MAX_DEPTH = 100;
 
   /** A round compares this many items of each changed list at most. */
   private static final int MAX_PAGED_ITEM_COUNT = 10_000;
@@ -95,6 +98,7 @@ public final class ViewFile {
         "reference",
         "join",
         "aggregate",
+        "ancestors",
         "list",
         "where",
         "order_by",
@@ -134,6 +138,7 @@ public final class ViewFile {
         rows.getField("embed").listFields().stream().map(ViewFile::parseEmbed).toList(),
         rows.getField("join").listFields().stream().map(ViewFile::parseJoin).toList(),
         rows.getField("aggregate").listFields().stream().map(ViewFile::parseAggregate).toList(),
+        rows.getField("ancestors").listFields().stream().map(ViewFile::parseAncestors).toList(),
         parsePaging(rows));
   }
 
@@ -238,11 +243,24 @@ public final class ViewFile {
   }
 
   private static ReferenceOptions parseReference(Field reference) {
-    reference.checkNames("view", "on");
+    reference.checkNames("view", "on", "page");
+    Field page = reference.getField("page");
     return new ReferenceOptions(
         reference.name,
         reference.getField("view").toText(),
-        reference.getField("on").toKeyColumns());
+        reference.getField("on").toTexts(),
+        page.isPresent() ? String.valueOf(parseConstant(page, page.value)) : null);
+  }
+
+  private static AncestorOptions parseAncestors(Field ancestors) {
+    ancestors.checkNames("on", "columns", "max_depth");
+    Field maxDepth = ancestors.getField("max_depth");
+    int depth = Objects.requireNonNullElse(maxDepth.findPositiveInteger(), DEFAULT_DEPTH);
+    if (depth > MAX_DEPTH) {
+      throw maxDepth.createError("at most " + MAX_DEPTH);
+    }
+    return new AncestorOptions(
+        ancestors.name, ancestors.getField("on").toKeyColumns(), parseSelection(ancestors), depth);
   }
 
   private static List<Filter> parseFilters(Field where) {

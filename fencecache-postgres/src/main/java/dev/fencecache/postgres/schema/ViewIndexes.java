@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Finds the lookups of a view's reads and maintenance for which its tables have no index. */
 final class ViewIndexes {
@@ -92,12 +93,38 @@ final class ViewIndexes {
       if (isJoin) {
         addMissingIndex(
             field, createCheck(join.table(), join.key(), List.of()).findLookupIndex(List.of()));
+        checkFanOut(graph, sourceIndex);
       }
       Edge edge = graph.getEdge(sourceIndex);
       addMissingIndex(
           field,
           createCheck(graph.getTable(edge.parentIndex()), edge.parentKey(), List.of())
               .findLookupIndex(List.of()));
+    }
+  }
+
+  /** A write recomputes all items of its root, so the view's table should have a row per item. */
+  private void checkFanOut(JoinGraph graph, int sourceIndex) throws SQLException {
+    Join join = graph.getJoin(sourceIndex);
+    Stream<String> fixedPaths =
+        Stream.concat(
+            view.key().names().stream(),
+            view.selection().filters().stream().filter(Filter::fixesColumn).map(Filter::column));
+    List<String> columns =
+        Stream.concat(
+                join.key().names().stream(),
+                fixedPaths
+                    .map(graph::resolveColumn)
+                    .filter(column -> column.sourceIndex() == sourceIndex)
+                    .map(JoinGraph.Column::name))
+            .distinct()
+            .toList();
+    var table = new TableInspector(connection, join.table().toSql());
+    if (new IndexCheck(connection, table, columns, List.of()).findUniqueIndex().isPresent()) {
+      warnings.add(
+          ("%s: join=%s has no unique index on columns=%s, so one row of table=%s can be many items of a list,"
+                  + " all of which a write recomputes; use an aggregate, or make table=%s the view's table")
+              .formatted(view.describeName(), join.name(), columns, view.table(), join.table()));
     }
   }
 

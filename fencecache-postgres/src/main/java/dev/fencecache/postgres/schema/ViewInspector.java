@@ -9,6 +9,7 @@ import dev.fencecache.postgres.schema.JoinGraph.Column;
 import dev.fencecache.postgres.schema.Listing.SortColumn;
 import dev.fencecache.postgres.schema.Selection.SortKey;
 import dev.fencecache.postgres.schema.ViewOptions.AggregateOptions;
+import dev.fencecache.postgres.schema.ViewOptions.AncestorOptions;
 import dev.fencecache.postgres.schema.ViewOptions.JoinOptions;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -94,7 +95,8 @@ final class ViewInspector {
     for (var reference : options.references()) {
       KeyColumns columns =
           runStep("reference=" + reference.name(), () -> defineKey(reference.columnNames()));
-      references.add(new Reference(reference.name(), reference.viewName(), columns));
+      references.add(
+          new Reference(reference.name(), reference.viewName(), columns, reference.page()));
     }
     boolean isListing = needsListing(key);
     Optional<KeyColumns> rootKey = isListing ? Optional.of(defineRootKey(key)) : Optional.empty();
@@ -113,8 +115,9 @@ final class ViewInspector {
                 ? null
                 : new Listing(
                     rootKey.get(),
-                    !table.findPrimaryKey().isEmpty(),
+                    rootKey.get().names().equals(table.findPrimaryKey()),
                     joins,
+                    defineAncestors(),
                     runStep("order_by", () -> sortKeys.stream().map(this::defineSort).toList()),
                     options.paging()));
     checkFieldNames(view);
@@ -138,7 +141,9 @@ final class ViewInspector {
     Selection selection = options.selection();
     return !joins.isEmpty()
         || options.paging() != null
+        || !options.ancestors().isEmpty()
         || key.names().isEmpty()
+        || !key.supportsLookup()
         || selection.filters().stream().anyMatch(Filter::usesClock)
         || aggregates.stream()
             .anyMatch(
@@ -183,7 +188,11 @@ final class ViewInspector {
   }
 
   private static void checkSameForm(String field, KeyColumns key, KeyColumns parentKey) {
-    if (!key.types().equals(parentKey.types())) {
+    if (!key.supportsLookup()) {
+      throw new IllegalArgumentException(
+          "%s=%s has an enum or citext column, which cannot join tables; compare it in \"where\", or add it to \"key\""
+              .formatted(field, key.names()));
+    } else if (!key.types().equals(parentKey.types())) {
       throw new IllegalArgumentException(
           "%s=%s of the form %s must equal %s of the form %s"
               .formatted(
@@ -240,6 +249,22 @@ final class ViewInspector {
     return embeds;
   }
 
+  private List<Ancestors> defineAncestors() throws SQLException {
+    var fields = new ArrayList<Ancestors>();
+    for (AncestorOptions path : options.ancestors()) {
+      fields.add(runStep("ancestors=" + path.name(), () -> defineAncestors(path)));
+    }
+    return fields;
+  }
+
+  private Ancestors defineAncestors(AncestorOptions path) {
+    KeyColumns parentKey = table.defineKey(path.parentColumns());
+    checkSameForm("on", parentKey, table.defineKey(table.getPrimaryKey()));
+    Objects.requireNonNullElse(path.selection().columnNames(), List.<String>of())
+        .forEach(table::getColumn);
+    return new Ancestors(path.name(), parentKey, path.selection(), path.maxDepth());
+  }
+
   private KeyColumns defineKey(List<String> paths) {
     var types = new ArrayList<KeyType>();
     for (String path : paths) {
@@ -252,38 +277,47 @@ final class ViewInspector {
     return new KeyColumns(paths, types);
   }
 
-  /** Without a primary key, rows are identified by the columns that no listed row has as NULL. */
+  /** Without a primary key, a root is identified by columns that no listed row has as NULL. */
   private KeyColumns defineRootKey(KeyColumns key) throws SQLException {
-    if (!table.findPrimaryKey().isEmpty()) {
-      return table.defineKey(table.getPrimaryKey());
+    List<String> primaryKey = table.findPrimaryKey();
+    List<String> prefix = primaryKey.stream().takeWhile(this::supportsLookup).toList();
+    if (!prefix.isEmpty()) {
+      return table.defineKey(prefix);
     }
     List<String> linkColumns =
         Stream.concat(
                 joins.stream().flatMap(join -> join.parentColumns().stream()), key.names().stream())
-            .filter(path -> resolveColumn(path).sourceIndex() == 0)
+            .filter(path -> resolveColumn(path).sourceIndex() == 0 && supportsLookup(path))
             .distinct()
             .toList();
+    if (linkColumns.isEmpty()) {
+      throw table.createError(
+          "needs a primary key that starts with a column other than an enum or citext");
+    }
     return table.defineKey(
-        linkColumns.isEmpty()
-            ? table.getPrimaryKey()
-            : new IndexCheck(connection, table, linkColumns, List.of()).orderKeyByIndex());
+        new IndexCheck(connection, table, linkColumns, List.of()).orderKeyByIndex());
+  }
+
+  private boolean supportsLookup(String column) {
+    return table.defineKey(List.of(column)).supportsLookup();
   }
 
   /** The primary keys break ties, also between rows that a dropped unique index has let in. */
   private List<SortKey> completeSortKeys(KeyColumns key, Optional<KeyColumns> rootKey) {
-    var paths =
-        new ArrayList<>(
-            rootKey
-                .map(KeyColumns::names)
-                .orElseGet(() -> options.list() ? table.getPrimaryKey() : table.findPrimaryKey()));
+    var paths = new ArrayList<>(table.findPrimaryKey());
+    if (rootKey.isPresent()) {
+      paths.addAll(rootKey.get().names());
+    } else if (options.list()) {
+      paths.addAll(table.getPrimaryKey());
+    }
     for (int index = 0; index < joins.size(); index++) {
       Join join = joins.get(index);
       tables.get(index + 1).findPrimaryKey().stream()
           .filter(column -> !join.key().names().contains(column))
           .map(column -> join.name() + "." + column)
-          .filter(path -> SortType.findType(findType(path)).isPresent())
           .forEach(paths::add);
     }
+    paths.removeIf(path -> rootKey.isPresent() && SortType.findType(findType(path)).isEmpty());
     var sortKeys = new ArrayList<>(options.selection().sortKeys());
     for (String path : paths) {
       if (!key.names().contains(path)

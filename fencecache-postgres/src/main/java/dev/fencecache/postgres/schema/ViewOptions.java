@@ -20,10 +20,16 @@ public record ViewOptions(
     List<ViewOptions> embeds,
     List<JoinOptions> joins,
     List<AggregateOptions> aggregates,
+    List<AncestorOptions> ancestors,
     @Nullable Paging paging) {
 
   /** Declares the field {@code name} as the value of another view. */
-  public record ReferenceOptions(String name, String viewName, List<String> columnNames) {}
+  public record ReferenceOptions(
+      String name, String viewName, List<String> columnNames, @Nullable String page) {}
+
+  /** Declares {@link Ancestors}. */
+  public record AncestorOptions(
+      String name, List<String> parentColumns, Selection selection, int maxDepth) {}
 
   /**
    * Declares a {@link Join}.

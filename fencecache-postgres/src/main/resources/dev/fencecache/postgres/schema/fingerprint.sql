@@ -161,9 +161,14 @@ BEGIN
     IF item.key_type <> (CASE WHEN item.atttypid = ANY ('{int2,int4,int8}'::regtype[]) THEN 'bigint'
                               WHEN item.atttypid = 'varchar'::regtype THEN 'text'
                               WHEN item.atttypid = 'timestamptz'::regtype THEN 'timestamptz'
+                              WHEN item.atttypid = 'bool'::regtype THEN 'bool'
+                              WHEN item.atttypid = 'bpchar'::regtype THEN 'bpchar'
+                              WHEN item.key_type IN ('enum', 'citext') THEN (
+                                SELECT CASE typtype WHEN 'e' THEN 'enum' ELSE typname END FROM pg_type
+                                 WHERE oid = item.atttypid)
                               ELSE item.atttypid::regtype::text END) THEN
       facts := facts || format('!the key column=%I of %s has another type', item.attname, subject);
-    ELSIF item.key_type = 'text' THEN
+    ELSIF item.key_type IN ('text', 'bpchar') THEN
       facts := facts || ARRAY(
         SELECT format('!the key column=%I of %s has a nondeterministic collation', item.attname, subject)
           FROM pg_collation WHERE oid = item.attcollation AND NOT collisdeterministic);

@@ -50,33 +50,37 @@ END $$;
 CREATE OR REPLACE FUNCTION fencecache.get_max_outbox_bytes() RETURNS bigint
 LANGUAGE sql IMMUTABLE AS 'SELECT 1073741824';
 
--- Bounds the outbox while no cluster cleans it, at the price of a new history.
+-- Bounds outbox or listing_change while no cluster cleans it, at the price of a new history.
 -- A random range of blocks costs the same however many rows are dead.
-CREATE OR REPLACE FUNCTION fencecache.trim_outbox() RETURNS void
+CREATE OR REPLACE FUNCTION fencecache.trim_table(table_id regclass) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp
 SET enable_seqscan = off SET enable_tidscan = on SET jit = off AS $$
 DECLARE
   block_count CONSTANT integer := 64;
-  outbox_bytes CONSTANT bigint := pg_relation_size('fencecache.outbox');
+  table_bytes CONSTANT bigint := pg_relation_size(table_id);
   first_block bigint;
   start_id tid;
   end_id tid;
 BEGIN
-  IF outbox_bytes <= fencecache.get_max_outbox_bytes() THEN
+  IF table_bytes <= fencecache.get_max_outbox_bytes() THEN
     RETURN;
   ELSIF (SELECT checkpoint_at < now() - interval '10 minutes' FROM fencecache.history) THEN
     first_block := abs(uuid_hash_extended(gen_random_uuid(), 0)
-                       % (outbox_bytes / current_setting('block_size')::integer)) / block_count * block_count;
+                       % (table_bytes / current_setting('block_size')::integer)) / block_count * block_count;
     start_id := format('(%s,0)', first_block);
     end_id := format('(%s,0)', first_block + block_count);
-    DELETE FROM fencecache.outbox WHERE ctid = ANY (ARRAY(
-      SELECT ctid FROM fencecache.outbox
-       WHERE ctid >= start_id AND ctid < end_id AND transaction_id <> pg_current_xact_id()
-         FOR UPDATE SKIP LOCKED));
+    EXECUTE format('DELETE FROM %1$s WHERE ctid = ANY (ARRAY(
+                      SELECT ctid FROM %1$s WHERE ctid >= $1 AND ctid < $2 AND transaction_id <> pg_current_xact_id()
+                         FOR UPDATE SKIP LOCKED))', table_id) USING start_id, end_id;
     PERFORM fencecache.record_bulk_write('{""}');
   END IF;
 EXCEPTION WHEN serialization_failure THEN
   NULL;  -- Another writer has deleted these rows since this transaction's snapshot.
+END $$;
+
+CREATE OR REPLACE FUNCTION fencecache.trim_outbox() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM fencecache.trim_table('fencecache.outbox'), fencecache.trim_table('fencecache.listing_change');
 END $$;
 
 -- One write in about 1,000 calls this. One call in count_interval counts the transaction's writes.

@@ -1,0 +1,61 @@
+package dev.fencecache.postgres.schema;
+
+import dev.fencecache.postgres.jdbc.Sql;
+import java.util.List;
+
+/**
+ * A field that holds the rows which a row reaches by following {@code parentKey} within its own
+ * table, the most distant first.
+ *
+ * @param selection has only columns
+ */
+public record Ancestors(String name, KeyColumns parentKey, Selection selection, int maxDepth) {
+  /** Returns the SQL for the array of the row {@code t0}. */
+  String createValue(TableName table, KeyColumns primaryKey) {
+    return ViewExpression.createArray(
+        """
+        WITH RECURSIVE path (fencecache_depth, fencecache_element, %1$s) AS (
+          SELECT 0, NULL::bytea, %2$s
+          UNION ALL
+          SELECT path.fencecache_depth + 1, convert_to(row_to_json(r.*)::text, 'UTF8'), %3$s
+            FROM path, LATERAL (SELECT * FROM %4$s t WHERE (%5$s) = (%6$s) OFFSET 0) t, LATERAL (SELECT %7$s) r
+           WHERE path.fencecache_depth < %8$s)
+        SELECT fencecache_element FROM path WHERE fencecache_depth > 0 ORDER BY fencecache_depth DESC"""
+            .formatted(
+                Sql.joinIdentifiers("", parentKey.names()),
+                Sql.joinIdentifiers("t0.", parentKey.names()),
+                Sql.joinIdentifiers("t.", parentKey.names()),
+                table.toSql(),
+                Sql.joinIdentifiers("t.", primaryKey.names()),
+                Sql.joinIdentifiers("path.", parentKey.names()),
+                selection.createSelectList("t.*"),
+                maxDepth));
+  }
+
+  /** Returns the query for the primary keys of the rows that show the row {@code w.primary_key}. */
+  String createDescendantQuery(TableName table, KeyColumns primaryKey) {
+    return """
+        WITH RECURSIVE path (fencecache_depth, %1$s) AS (
+          SELECT 1, %2$s FROM %3$s t WHERE %4$s
+          UNION ALL
+          SELECT path.fencecache_depth + 1, %2$s
+            FROM path, LATERAL (SELECT * FROM %3$s t WHERE (%5$s) = (%6$s) OFFSET 0) t
+           WHERE path.fencecache_depth < %7$s)
+        TABLE path"""
+        .formatted(
+            Sql.joinIdentifiers("", primaryKey.names()),
+            Sql.joinIdentifiers("t.", primaryKey.names()),
+            table.toSql(),
+            parentKey.createCondition(),
+            Sql.joinIdentifiers("t.", parentKey.names()),
+            Sql.joinIdentifiers("path.", primaryKey.names()),
+            maxDepth);
+  }
+
+  SourceBuilder createSourceBuilder(TableName table, KeyColumns primaryKey) {
+    var source = new SourceBuilder(table, primaryKey);
+    source.addLookupKey(parentKey);
+    source.addColumns(selection, List.of());
+    return source;
+  }
+}

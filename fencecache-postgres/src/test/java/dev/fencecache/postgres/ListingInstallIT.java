@@ -1,0 +1,190 @@
+package dev.fencecache.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.postgres.schema.DefinitionCheck;
+import dev.fencecache.postgres.schema.Installer;
+import dev.fencecache.postgres.schema.TableCatalog;
+import dev.fencecache.postgres.schema.ViewFile;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The installation, check, repair and removal of listings. */
+class ListingInstallIT extends ListingFixture {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          views.v.join.j.on is missing          | "join": {"j": {"table": "offer"}}
+          views.v.join.a.b must be named        | "join": {"a.b": {"table": "offer", "on": ["product_id"]}}
+          join=j: table=absent does not exist   | "join": {"j": {"table": "absent", "on": ["id"]}}
+          join=j: table=offer has no column=id  | "join": {"j": {"table": "offer", "on": ["id"]}}
+          join=j: table=product has no column=k.id | "join": {"j": {"table": "offer", "on": {"product_id": "k.id"}}}
+          join=j: on=[product_id] of the form   | "join": {"j": {"table": "offer", "on": {"product_id": "slug"}}}
+          where: table=offer has no column=cost | "join": {"j": {"table": "offer", "on": ["product_id"]}}, "where": {"j.cost": 1}
+          field=id occurs twice                 | "join": {"j": {"table": "seller", "on": {"id": "seller_id"}}}, "columns": ["id", "j.id"]
+          views.v.where.rank.like is an unknown | "where": {"rank": {"like": 1}}
+          views.v.where.rank.in must be an      | "where": {"rank": {"in": []}}
+          views.v.where.rank.< must be free of  | "where": {"rank": {"<": null}}
+          views.v.where.rank must be a constant | "where": {"rank": {"or_null": true}}
+          column=title of type=text             | "where": {"title": {"<": "m"}}
+          column=rank of type=integer           | "where": {"rank": {"<": "now"}}
+          views.v.max_pages must be used with   | "max_pages": 2
+          views.v.limit must be left out        | "page_size": 2, "limit": 2
+          views.v.page_size must be at most     | "page_size": 501
+          order_by: column=details has type=json | "page_size": 2, "order_by": ["details"]
+          views.v.aggregate.a must be an object | "aggregate": {"a": {"table": "review", "on": ["product_id"]}}
+          aggregate=a: avg cannot take column=is_approved | "aggregate": {"a": {"table": "review", "on": ["product_id"], "avg": ["is_approved"]}}
+          order_by: aggregate=a has no field=sum | "aggregate": {"a": {"table": "review", "on": ["product_id"], "count": true}}, "order_by": ["a.sum"]
+          embed=e cannot compare with "now"     | "embed": {"e": {"table": "offer", "on": ["product_id"], "where": {"ends_at": {">": "now"}}}}
+          ancestors=a: on=[slug] of the form    | "ancestors": {"a": {"on": ["slug"]}}
+          reference=r needs "page"              | "reference": {"r": {"view": "listing", "on": ["id", "rank"], "page": 5}}
+          """)
+  void namesFieldOfRefusedView(String expectedCause, String fields) throws SQLException {
+    String view = "\"v\": {\"table\": \"product\", \"list\": true, " + fields + "}";
+
+    assertThatThrownBy(() -> installViews(view + "," + LISTING_VIEW))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(expectedCause);
+    assertThat(TableCatalog.load(connection).isInstalled()).isFalse();
+  }
+
+  @Test
+  void printsAllMissingIndexesAtOnce() throws SQLException {
+    runSql(
+        """
+        ALTER TABLE product_category DROP CONSTRAINT product_category_pkey;
+        ALTER TABLE offer DROP CONSTRAINT offer_pkey; DROP INDEX review_product_id_idx
+        """);
+    String views =
+        LISTING_VIEW
+            + """
+            , "card": {"table": "product", "aggregate": {"r": {"table": "review", "on": ["product_id"], "count": true}}}
+            """;
+
+    String message = catchThrowable(() -> installViews(views)).getMessage();
+
+    assertThat(message).contains("view=listing: join=offer", "view=card: aggregate=r");
+    for (String statement : message.substring(message.indexOf("CREATE INDEX")).split(";", -1)) {
+      runSql(statement);
+    }
+    installViews(views);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          exceeds value_bytes       | "columns": ["id"]
+          exceeds key_count=1000    | "reference": {"r": {"view": "row", "on": ["id"]}}
+          key_count=1001            | "reference": {"r": {"view": "row", "on": ["id"]}}, "limit": 1000
+          join=r has no unique      | "join": {"r": {"table": "review", "on": ["product_id"]}}, "limit": 9
+          """)
+  void warnsOfViewThatGrowthWouldBreak(String expectedWarning, String fields) throws SQLException {
+    String file =
+        """
+        {"views": {"row": {"table": "product"}, "v": {"table": "product", "list": true, "key": [], %s}, %s}}
+        """
+            .formatted(fields, LISTING_VIEW);
+    var installer = new Installer(connection);
+
+    installer.installViews(ViewFile.parseViews(file.getBytes(UTF_8)));
+
+    assertThat(installer.getWarnings())
+        .singleElement()
+        .asString()
+        .contains("view=v", expectedWarning);
+    assertThat(checkDefinitions().warnings()).isEqualTo(installer.getWarnings());
+    assertThat(checkDefinitions().errors()).isEmpty();
+  }
+
+  @Test
+  void addsChangesAndRemovesListingWithoutInvalidatingAnother() throws SQLException {
+    installViews(LISTING_VIEW);
+    TestOrigin origin = startPrimaryOrigin();
+    awaitListings(origin);
+    LogPosition start = origin.probe();
+    String other = LISTING_VIEW.replace("\"listing\"", "\"other\"");
+
+    installViews(LISTING_VIEW + "," + other);
+    installViews(other.replace("[\"offer.price\"]", "[\"offer.price desc\"]"));
+    installTables();
+    awaitListings(origin);
+    assertThat(readProductIds(origin, "other:7:1:1")).containsExactly(5, 4);
+    var installer = new Installer(connection);
+    installer.runScript(installer.planUninstall(List.of(), List.of("other")));
+
+    assertThat(origin.listInvalidations(start)).containsOnly("other:*");
+    assertThat(queryLong(connection, "SELECT count(*) FROM fencecache.listing_count")).isOne();
+    installer.runScript(installer.planUninstall(List.of(), List.of("listing")));
+    assertThat(TableCatalog.load(connection).isInstalled()).isFalse();
+  }
+
+  @Test
+  void repairsDroppedEntryTable() throws SQLException {
+    installViews(LISTING_VIEW);
+    TestOrigin origin = startPrimaryOrigin();
+    awaitListings(origin);
+
+    runSql(
+        """
+        DO $$ BEGIN EXECUTE 'DROP TABLE fencecache.' || (SELECT refresh_function FROM fencecache.listing); END $$;
+        DELETE FROM offer WHERE product_id = 1
+        """);
+    assertThat(readFailure(origin, "listing:7:1:1")).contains("NOT_SERVED");
+    installTables();
+
+    awaitListings(origin);
+    assertThat(readProductIds(origin, "listing:7:1:1")).containsExactly(2, 3);
+  }
+
+  @Test
+  void refusesListingWhoseSortColumnHasAnotherCollation() throws SQLException {
+    runSql(
+        "ALTER TABLE product ALTER title TYPE text COLLATE \"C\"; UPDATE product SET title = 'a' WHERE id = 5");
+    installViews(LISTING_VIEW.replace("[\"offer.price\"]", "[\"product.title\"]"));
+    TestOrigin origin = startPrimaryOrigin();
+    awaitListings(origin);
+    assertThat(readProductIds(origin, "listing:7:1:1")).containsExactly(1, 2);
+
+    runSql("ALTER TABLE product ALTER title TYPE text COLLATE \"en-x-icu\"");
+    TestOrigin.waitUntil(() -> readFailure(origin, "listing:7:1:1").contains("another collation"));
+    installTables();
+
+    awaitListings(origin);
+    assertThat(readProductIds(origin, "listing:7:1:1")).containsExactly(5, 1);
+  }
+
+  @Test
+  void restoresListingFromDump() throws Exception {
+    installViews(LISTING_VIEW);
+    TestOrigin origin = startPrimaryOrigin();
+    awaitListings(origin);
+    closeResource(origin);
+    runSql("DELETE FROM offer WHERE product_id = 1");
+    String fileOption = "--file=" + server.getDirectory().resolve("listing.sql");
+    server.runProgram("pg_dump", fileOption);
+    runSql("DROP SCHEMA fencecache, public CASCADE; CREATE SCHEMA public");
+
+    restoreInOneTransaction(fileOption);
+
+    origin = startPrimaryOrigin();
+    awaitListings(origin);
+    assertThat(readProductIds(origin, "listing:7:1:1")).containsExactly(2, 3);
+  }
+
+  private DefinitionCheck.Report checkDefinitions() throws SQLException {
+    return DefinitionCheck.checkDefinitions(connection, TableCatalog.load(connection), List.of());
+  }
+}
