@@ -196,7 +196,7 @@ class ListingIT extends ListingFixture {
         "ALTER TABLE offer DISABLE TRIGGER USER; DELETE FROM offer WHERE product_id % 2 = 1;"
             + " ALTER TABLE offer ENABLE ALWAYS TRIGGER fencecache_record_write",
         "DELETE FROM offer WHERE product_id % 2 = 1; DELETE FROM fencecache.listing_change",
-        "DELETE FROM offer WHERE product_id % 2 = 1; UPDATE fencecache.listing_count SET item_count = 9"
+        "DELETE FROM offer WHERE product_id % 2 = 1; UPDATE fencecache.listing_summary SET item_count = 9"
       })
   void rebuildsAfterUnrecordedChange(String statements) throws SQLException {
     runSql(statements);

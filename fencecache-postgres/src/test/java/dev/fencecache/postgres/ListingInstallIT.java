@@ -126,7 +126,7 @@ class ListingInstallIT extends ListingFixture {
     installer.runScript(installer.planUninstall(List.of(), List.of("other")));
 
     assertThat(origin.listInvalidations(start)).containsOnly("other:*");
-    assertThat(queryLong(connection, "SELECT count(*) FROM fencecache.listing_count")).isOne();
+    assertThat(queryLong(connection, "SELECT count(*) FROM fencecache.listing_summary")).isOne();
     installer.runScript(installer.planUninstall(List.of(), List.of("listing")));
     assertThat(TableCatalog.load(connection).isInstalled()).isFalse();
   }

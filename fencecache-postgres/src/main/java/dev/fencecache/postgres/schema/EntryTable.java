@@ -71,18 +71,22 @@ final class EntryTable {
             ) WITH (vacuum_truncate = off, autovacuum_vacuum_scale_factor = 0.02);
             ALTER TABLE %1$s REPLICA IDENTITY FULL;
             CREATE INDEX ON %1$s (root);
-            CREATE INDEX ON %1$s (%3$s);
+            CREATE INDEX ON %1$s (%3$s) INCLUDE (root);
             SELECT fencecache.guard_listing_table('%1$s', 'AFTER INSERT OR UPDATE OR DELETE OR TRUNCATE', 'record');
             """
             + (view.usesClock() ? clockIndexes : ""))
         .formatted(toSql(), joinSortColumns(this::formatSortType), createOrder());
   }
 
-  /** Returns the SQL for the digests, in order, of the items that list {@code c.key} shows. */
-  String createItemDigests() {
-    int pageCount = listing.paging() == null ? 1 : listing.paging().maxPageCount();
-    return "(SELECT coalesce(string_agg(element, ''), '') FROM (%s) e (element) HAVING fencecache.check_deadline(deadline))"
-        .formatted(createScan("item_digest", "c.key", pageCount * getPageSize()));
+  /** Returns the query for {@code page_digests} and {@code last_root} of the list {@code c.key}. */
+  String createPageScan() {
+    int itemCount =
+        getPageSize() * (listing.paging() == null ? 1 : listing.paging().maxPageCount());
+    return """
+        SELECT fencecache.digest_pages(string_agg(item_digest, ''), %s) AS page_digests,
+               (array_agg(root))[%s] AS last_root
+          FROM (%s) e HAVING fencecache.check_deadline(deadline)"""
+        .formatted(getPageSize(), itemCount, createScan("item_digest, root", "c.key", itemCount));
   }
 
   /** Returns the SQL for the value of {@code w.primary_key}. */
@@ -99,7 +103,7 @@ final class EntryTable {
     return """
         (SELECT CASE p.page WHEN '%1$s'
                 THEN convert_to(coalesce(
-                       (SELECT item_count FROM fencecache.listing_count WHERE key = %2$s || p.list_key), 0)::text, 'UTF8')
+                       (SELECT item_count FROM fencecache.listing_summary WHERE key = %2$s || p.list_key), 0)::text, 'UTF8')
                 ELSE '{"total_count":' || %3$s || ',"items":' || %4$s || '}' END
            FROM (SELECT part AS page, left(w.primary_key, -length(part)) AS list_key
                    FROM split_part(w.primary_key, ':', -1) part) p)"""
@@ -118,7 +122,7 @@ final class EntryTable {
   }
 
   /** The digest makes the order total, and lets a comparison of pages read only the index. */
-  private String createOrder() {
+  String createOrder() {
     return "key%s, item_digest"
         .formatted(
             joinSortColumns(index -> view.selection().sortKeys().get(index).formatDirection()));

@@ -34,7 +34,7 @@ final class ListingScripts {
             DROP FUNCTION IF EXISTS %1$s;
             DROP TABLE IF EXISTS %1$s;
             DELETE FROM fencecache.listing_change WHERE key_prefix = %2$s;
-            DELETE FROM fencecache.listing_count WHERE starts_with(key, %2$s);
+            DELETE FROM fencecache.listing_summary WHERE starts_with(key, %2$s);
             """
                 .formatted(scripts.table.toSql(), scripts.quotePrefix()));
   }
@@ -86,8 +86,8 @@ final class ListingScripts {
         Map.ofEntries(
             entry("entryTable", table.toSql()),
             entry("sortColumns", table.joinSortColumns()),
-            entry("itemDigests", table.createItemDigests()),
-            entry("pageSize", table.getPageSize()),
+            entry("entryOrder", table.createOrder()),
+            entry("pageScan", table.createPageScan()),
             entry("isPaged", listing.paging() != null),
             entry("usesClock", view.usesClock()),
             entry("maxKeyBytes", Limits.MAX_KEY_BYTES),

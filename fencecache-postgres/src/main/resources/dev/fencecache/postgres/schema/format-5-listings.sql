@@ -24,6 +24,11 @@ CREATE TABLE fencecache.listing_change (
 CREATE INDEX listing_change_order ON fencecache.listing_change (key_prefix, transaction_id);
 ALTER TABLE fencecache.listing_change REPLICA IDENTITY FULL;
 
--- The number of items of each paged list that has any. key is that of its pages, without the number.
-CREATE TABLE fencecache.listing_count (item_count bigint NOT NULL, key text COLLATE "C" PRIMARY KEY)
-  WITH (fillfactor = 50);
+-- A row for each paged list that has items. key is that of its pages, without the number. The other
+-- columns save a round the scans of the list, and are NULL unless a round has written them.
+CREATE TABLE fencecache.listing_summary (
+  item_count bigint NOT NULL,
+  key text COLLATE "C" PRIMARY KEY,
+  page_digests bytea[],
+  last_root text COLLATE "C"  -- That of the last page's last item, if the list has so many.
+) WITH (fillfactor = 50);

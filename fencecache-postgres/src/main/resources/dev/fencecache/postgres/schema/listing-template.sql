@@ -9,7 +9,6 @@ DECLARE
   chunk_size CONSTANT integer := CASE WHEN is_round THEN max_row_count + 1 ELSE greatest(1, max_row_count / 4) END;
   entry_limit CONSTANT integer := CASE WHEN is_round THEN 4 * max_row_count END;
   outer_lock_timeout CONSTANT text := current_setting('lock_timeout');
-  page_bytes CONSTANT integer := 16 * ${pageSize};
   listing_time timestamptz;
   has_more boolean;
   roots text[] := '{}';
@@ -18,7 +17,8 @@ DECLARE
   removed_ids tid[];
   changed_keys text[];
   count_changes integer[];
-  old_digests bytea[];
+  changes_pages boolean[];
+  old_summaries fencecache.listing_summary[];
 BEGIN
   IF listing.state = 'clearing' THEN
     has_more := fencecache.discard_listing_changes(prefix, 10 * max_row_count);
@@ -28,7 +28,7 @@ BEGIN
          ORDER BY root LIMIT 10 * max_row_count)) RETURNING root)
     SELECT max(root), has_more OR count(*) = 10 * max_row_count INTO listing.root_cursor, has_more FROM deleted;
     IF NOT has_more THEN
-      DELETE FROM fencecache.listing_count WHERE key >= prefix AND key < prefix || repeat(E'\U0010FFFF', 256);
+      DELETE FROM fencecache.listing_summary WHERE key >= prefix AND key < prefix || repeat(E'\U0010FFFF', 256);
       listing.state := 'scanning';
       listing.root_cursor := NULL;
     END IF;
@@ -98,44 +98,66 @@ BEGIN
             UNION ALL SELECT 1, NULL, * FROM unnest(new_entries)) entries),
   changed AS MATERIALIZED (
     SELECT * FROM (SELECT *, bool_or(is_changed) OVER (PARTITION BY root, key) AS is_replaced FROM compared) marked
-     WHERE is_replaced)
+     WHERE is_replaced),
+  -- A change that follows the last page's last item, which has the sign 0 here, alters no page.
+  ranked AS (
+    SELECT key, sign, row_number() OVER (PARTITION BY key ORDER BY ${entryOrder}, sign = 0) AS rank
+      FROM (SELECT sign, key, item_digest ${sortColumns} FROM changed WHERE key IS NOT NULL
+            UNION ALL
+            SELECT 0, e.key, item_digest ${sortColumns}
+              FROM (SELECT DISTINCT key FROM changed WHERE ${isPaged}) c,
+                   LATERAL (SELECT last_root FROM fencecache.listing_summary WHERE key = prefix || c.key OFFSET 0) s,
+                   LATERAL (SELECT * FROM ${entryTable} WHERE root = s.last_root OFFSET 0) e
+             WHERE e.key = c.key) entries)
   SELECT (SELECT count(*) FROM old_entry), ARRAY(SELECT row_id FROM changed WHERE sign < 0),
          ARRAY(SELECT ROW(root, key, item, item_digest, stable_from, stable_until ${sortColumns})::${entryTable}
                  FROM changed WHERE sign > 0),
-         array_agg(key), array_agg(count_change)
-    INTO old_entry_count, removed_ids, new_entries, changed_keys, count_changes
-    FROM (SELECT key, sum(sign) AS count_change FROM changed WHERE key IS NOT NULL GROUP BY key) keys;
+         array_agg(key), array_agg(count_change), array_agg(is_on_page)
+    INTO old_entry_count, removed_ids, new_entries, changed_keys, count_changes, changes_pages
+    FROM (SELECT key, sum(sign) AS count_change,
+                 coalesce(min(rank) FILTER (WHERE sign <> 0) < max(rank) FILTER (WHERE sign = 0), true) AS is_on_page
+            FROM ranked GROUP BY key) keys
+   WHERE is_on_page OR count_change <> 0;
   IF old_entry_count = entry_limit THEN
     RAISE program_limit_exceeded USING MESSAGE = format('more than row_count=%s rows changed', max_row_count);
   END IF;
 
   IF removed_ids <> '{}' OR cardinality(new_entries) > 0 THEN
-    IF listing.state = 'current' THEN
-      old_digests := ARRAY(SELECT ${itemDigests} FROM unnest(changed_keys) c (key));
-    END IF;
+    old_summaries := ARRAY(
+      SELECT ROW(coalesce(s.item_count, 0), c.key, coalesce(s.page_digests, 
+                 CASE WHEN listing.state = 'current' AND c.is_on_page THEN (SELECT page_digests FROM (${pageScan}) scan) END),
+               s.last_root)::fencecache.listing_summary
+        FROM unnest(changed_keys, changes_pages) c (key, is_on_page)
+        LEFT JOIN LATERAL (SELECT * FROM fencecache.listing_summary WHERE key = prefix || c.key OFFSET 0) s ON true);
     DELETE FROM ${entryTable} WHERE ctid = ANY (removed_ids);
     INSERT INTO ${entryTable} SELECT * FROM unnest(new_entries);
-    IF ${isPaged} AND 0 <> ANY (count_changes) THEN
-      INSERT INTO fencecache.listing_count AS l
-      SELECT count_change, prefix || key FROM unnest(changed_keys, count_changes) c (key, count_change)
-       WHERE count_change <> 0
-      ON CONFLICT (key) DO UPDATE SET item_count = l.item_count + excluded.item_count;
-      DELETE FROM fencecache.listing_count
-       WHERE key = ANY (ARRAY(SELECT prefix || unnest(changed_keys))) AND item_count = 0;
-    END IF;
     -- An inserted item shifts all later pages, so each page's content is compared.
-    IF listing.state = 'current' THEN
-      INSERT INTO fencecache.outbox (transaction_id, write_number, write_id, key, is_view)
-      SELECT pg_current_xact_id(), fencecache.get_next_write_number(), fencecache.get_next_write_id(), written_key, true
-        FROM unnest(changed_keys, count_changes, old_digests) c (key, count_change, old_digest),
-             LATERAL (SELECT ${itemDigests} OFFSET 0) n (new_digest),
-             LATERAL (SELECT CASE WHEN ${isPaged} THEN (start / page_bytes + 1)::text END
-                        FROM generate_series(0, greatest(length(old_digest), length(new_digest)) - 1, page_bytes) start
-                       WHERE substr(old_digest, start + 1, page_bytes) <> substr(new_digest, start + 1, page_bytes)
-                      UNION ALL SELECT 'count' WHERE ${isPaged} AND count_change <> 0) p (page),
-             concat(prefix, c.key, page) written_key
-       WHERE octet_length(written_key) <= ${maxKeyBytes};
-    END IF;
+    WITH list AS MATERIALIZED (
+      SELECT prefix || c.key AS key, c.item_count + count_change AS item_count, count_change,
+             c.page_digests AS old_digests,
+             CASE WHEN is_on_page THEN scan.page_digests ELSE c.page_digests END AS new_digests,
+             CASE WHEN is_on_page THEN scan.last_root ELSE c.last_root END AS last_root
+        FROM unnest(old_summaries, count_changes, changes_pages)
+             c (item_count, key, page_digests, last_root, count_change, is_on_page)
+        LEFT JOIN LATERAL (SELECT * FROM (${pageScan} OFFSET 0) scan
+                            WHERE listing.state = 'current' AND is_on_page OFFSET 0) scan ON true),
+    emptied AS (
+      DELETE FROM fencecache.listing_summary
+       WHERE key = ANY (ARRAY(SELECT key FROM list WHERE ${isPaged} AND item_count = 0))),
+    stored AS (
+      INSERT INTO fencecache.listing_summary
+      SELECT item_count, key, new_digests, last_root FROM list WHERE ${isPaged} AND item_count <> 0
+      ON CONFLICT (key) DO UPDATE
+         SET (item_count, page_digests, last_root) = (excluded.item_count, excluded.page_digests, excluded.last_root))
+    INSERT INTO fencecache.outbox (transaction_id, write_number, write_id, key, is_view)
+    SELECT pg_current_xact_id(), fencecache.get_next_write_number(), fencecache.get_next_write_id(), written_key, true
+      FROM list,
+           LATERAL (SELECT CASE WHEN ${isPaged} THEN page::text END
+                      FROM unnest(old_digests, new_digests) WITH ORDINALITY digests (old_digest, new_digest, page)
+                     WHERE old_digest IS DISTINCT FROM new_digest
+                    UNION ALL SELECT 'count' WHERE ${isPaged} AND count_change <> 0) p (page),
+           concat(list.key, page) written_key
+     WHERE listing.state = 'current' AND octet_length(written_key) <= ${maxKeyBytes};
   END IF;
 
   IF ${usesClock} THEN

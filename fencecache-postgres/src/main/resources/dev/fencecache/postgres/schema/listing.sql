@@ -52,6 +52,18 @@ BEGIN
   RETURN true;
 END $$;
 
+-- Returns the digest of each page, given the 16-byte digests of the items in order.
+CREATE OR REPLACE FUNCTION fencecache.digest_pages(item_digests bytea, page_size integer) RETURNS bytea[]
+LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+  digests bytea[] := '{}';
+BEGIN
+  FOR start IN 1 .. coalesce(length(item_digests), 0) BY 16 * page_size LOOP
+    digests := digests || substr(sha256(substr(item_digests, start, 16 * page_size)), 1, 16);
+  END LOOP;
+  RETURN digests;
+END $$;
+
 -- Runs one step of the listing's state, and stores the next state.
 CREATE OR REPLACE FUNCTION fencecache.refresh_listing(
   listing fencecache.listing, previous_snapshot pg_snapshot, max_row_count integer)
@@ -190,4 +202,4 @@ END $$;
 
 SELECT fencecache.guard_listing_table('fencecache.listing', 'BEFORE UPDATE OR DELETE OR TRUNCATE', 'refuse'),
        fencecache.guard_listing_table('fencecache.listing_change', 'AFTER UPDATE OR DELETE OR TRUNCATE', 'record'),
-       fencecache.guard_listing_table('fencecache.listing_count', 'AFTER UPDATE OR DELETE OR TRUNCATE', 'record');
+       fencecache.guard_listing_table('fencecache.listing_summary', 'AFTER UPDATE OR DELETE OR TRUNCATE', 'record');
