@@ -1,10 +1,11 @@
 /*
- * A paged listing over a join, which rounds maintain in an index table. This is a design that the
- * product does not have yet; journal/listing-maintenance.md explains it.
+ * A paged listing over a join, which rounds maintain in an index table. See listing.sql, and
+ * journal/listing-maintenance.md.
  *
  * Properties: a page that is served with validThrough equals the join's result in that batch. A
  * probe's batch has every earlier commit and publication time. A page's version denotes one value,
- * and the cache and the database give it the same one.
+ * and the cache and the database give it the same one. A page that is read has had its value since
+ * its last invalidation, so a cache may keep it after a failover that loses the later batches.
  *
  * Two products make two pages of one item. A product is listed if it has a row in the join table,
  * is live, and is due. The first two facts are in different tables, whose writers do not see each
@@ -41,7 +42,7 @@ byte listed_in_batch[LAST_POSITION + 1] = 2;
 byte served_versions[PRODUCT_COUNT], served_items[PRODUCT_COUNT];
 bool was_served[PRODUCT_COUNT];
 
-byte page, old_indexed, changed;
+byte page, old_indexed, changed, earlier;
 
 #define LISTED (linked & live & due)
 #define ITEM(set, number) (number == 0 -> (set & 1 -> 1 : set) : (set == 3 -> 2 : NO_ITEM))
@@ -112,6 +113,14 @@ inline reduce_backlog() {
   is_behind = backlog != 0;
 #ifdef MUTANT_INVALIDATION_FOLLOWS_INDEX
   invalidate_changed_pages()
+#elif !defined(MUTANT_CATCH_UP_ENDS_SILENTLY)
+  if
+  :: !is_behind ->
+     for (page : 0 .. PRODUCT_COUNT - 1) {
+       invalidate_page()
+     }
+  :: else
+  fi
 #endif
 }
 
@@ -138,6 +147,17 @@ inline check_answer(number, item, version, through) {
   was_served[number] = true;
   served_versions[number] = version;
   served_items[number] = item
+}
+
+inline check_earlier_batches() {
+  earlier = position;
+  do
+  :: earlier > 0 && !(invalidated_pages[earlier] & PAGE_BIT(cached_page)) ->
+     earlier--;
+     assert(cached_item == ITEM(listed_in_batch[earlier], cached_page))
+  :: else -> break
+  od;
+  earlier = 0
 }
 
 /* Writer 0 changes the join table, and writer 1 the products. */
@@ -190,7 +210,8 @@ end:
        cached_item = ITEM(indexed, cached_page);
        cached_version = page_versions[cached_page];
        cached_through = position;
-       check_answer(cached_page, cached_item, cached_version, cached_through)
+       check_answer(cached_page, cached_item, cached_version, cached_through);
+       check_earlier_batches()
      }
   /* The cache node applies the next batch, and serves a hit. */
   :: atomic {

@@ -6,7 +6,9 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.local.LocalServer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -186,6 +188,8 @@ class ListingIT extends ListingFixture {
     migration.commit();
     awaitListings(origin);
     assertThat(readProductIds(origin, "listing:7:1:1")).containsExactly(3, 4);
+    // Otherwise that answer would seem valid before the second write, which a failover can lose.
+    assertThat(listListingInvalidations(start)).containsExactly("listing:*", "listing:*");
   }
 
   @ParameterizedTest
@@ -233,6 +237,60 @@ class ListingIT extends ListingFixture {
 
     assertThat(readProductIds(origin, "live:")).containsExactly(1, 4);
     runSql("ALTER TABLE offer ALTER status DROP DEFAULT, ALTER status TYPE text; DROP TYPE status");
+  }
+
+  @Test
+  void invalidatesOnlyCountForItemsBeyondLastPage() throws SQLException {
+    insertProducts(6, 12, 7);
+    LogPosition start = origin.probe();
+
+    runSql(
+        "UPDATE offer SET price = 85 WHERE product_id = 12; DELETE FROM offer WHERE product_id = 9");
+    assertThat(listListingInvalidations(start)).containsExactly("listing:7:1:count");
+    runSql("DELETE FROM offer WHERE product_id = 8");
+    assertThat(readProductIds(origin, "listing:7:1:4")).containsExactly(7, 12);
+    start = origin.probe();
+    runSql("UPDATE offer SET price = 84 WHERE product_id = 11");
+
+    assertThat(listListingInvalidations(start)).containsExactly("listing:7:1:4");
+  }
+
+  @Test
+  void servesPagesOnStandby() throws Exception {
+    LocalServer standby = startStandby();
+    TestOrigin replica = startStandbyOrigin(standby);
+
+    runSql("UPDATE offer SET price = -price");
+    origin.probe();
+    waitForReplay(standby, server);
+
+    assertThat(readExpanded(replica, "listing:7:1:1")).contains("\"price\":-50");
+    assertThat(replica.read("listing:7:1:1").version())
+        .isEqualTo(origin.read("listing:7:1:1").version());
+  }
+
+  @Test
+  void raisesVersionAboveThatOfLostRound() throws Exception {
+    LogPosition shared = origin.probe();
+    long keptVersion = origin.read("listing:7:1:3").version();
+    LocalServer standby = startStandby();
+    stopStreaming(standby);
+    for (int price = 1; price < 10; price++) {
+      runSql("UPDATE offer SET price = " + price + " WHERE product_id = 1");
+      origin.probe();
+    }
+    long lostVersion = origin.read("listing:7:1:1").version();
+    closeResource(origin);
+
+    standby.runSql(
+        "SELECT pg_promote()", CONFIRM_SQL, "UPDATE offer SET price = 11 WHERE product_id = 1");
+    origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, List.of(createInstance(PRIMARY_ID, standby)));
+
+    assertThat(readFresh(origin, "listing:7:1:1")).contains("\"price\":11");
+    assertThat(listListingInvalidations(origin.getLineage().translatePosition(shared)))
+        .containsExactly("listing:7:1:1");
+    assertThat(origin.read("listing:7:1:1").version()).isGreaterThan(lostVersion);
+    assertThat(origin.read("listing:7:1:3").version()).isEqualTo(keptVersion);
   }
 
   @Test

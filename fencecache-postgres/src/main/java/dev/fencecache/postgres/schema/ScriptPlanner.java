@@ -160,7 +160,8 @@ final class ScriptPlanner {
     var parts = new ArrayList<String>();
     if (!stored.isEmpty() || !removed.isEmpty() || isSchemaAltered) {
       removed.forEach(definition -> parts.add(Scripts.deleteVersions(definition)));
-      List<Definition> dropped = isSchemaAltered ? catalog.definitions() : replaced;
+      List<Definition> dropped =
+          isSchemaAltered || catalog.isOutdated() ? catalog.definitions() : replaced;
       parts.add(ListingScripts.dropEntries(dropped));
       parts.add("SELECT fencecache.lock_log();\n");
       parts.add(ListingScripts.removeListings(dropped));
