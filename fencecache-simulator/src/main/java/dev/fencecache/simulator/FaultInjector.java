@@ -27,12 +27,15 @@ import java.util.stream.Stream;
 /** Starts overlapping random faults, and undoes each after a random time. */
 final class FaultInjector {
   private static final int MAX_FAULT_MILLIS = 12_000;
+  private static final List<FaultType> ZONE_TYPES =
+      List.of(FaultType.ZONE_LOSS, FaultType.ZONE_PARTITION, FaultType.ZONE_CHANGE);
   private static final List<Class<? extends Message>> REPLY_TYPES =
       List.of(
           OriginMessage.ReadReply.class,
           OriginMessage.CommitReply.class,
           ControlMessage.ProbeReply.class,
           CacheMessage.LeaseGrant.class,
+          CacheMessage.SignedHit.class,
           CacheMessage.Hit.class);
 
   private final SimulatedCluster cluster;
@@ -67,6 +70,7 @@ final class FaultInjector {
     while (enabledTypes.isEmpty()) {
       Stream.of(FaultType.values())
           .filter(type -> type != FaultType.CONGESTION || workload.canForwardReads())
+          .filter(type -> !ZONE_TYPES.contains(type) || cluster.getPlan().shape().zoneCount() > 0)
           .filter(_ -> choices.drawChance(typePercent))
           .forEach(enabledTypes::add);
     }
@@ -196,6 +200,9 @@ final class FaultInjector {
       case DEPOSED_PRIMARY -> deposePrimary();
       case HISTORY_CHANGE -> changeHistory();
       case MEMBERSHIP_CHANGE -> changeMembership();
+      case ZONE_LOSS -> processFaults.loseHosts(drawZone());
+      case ZONE_PARTITION -> processFaults.isolateProcesses(drawZone());
+      case ZONE_CHANGE -> runPermanentFault(() -> cluster.publishZones(choices.chooseInt(0, 2, 3)));
     };
   }
 
@@ -288,6 +295,12 @@ final class FaultInjector {
     trace.recordEvent("targets=" + member.id());
     cluster.removeMember(member);
     return choices.drawChance(50) ? () -> cluster.addMember(member) : () -> {};
+  }
+
+  private List<String> drawZone() {
+    List<String> ids = cluster.listZoneProcessIds(choices.chooseElement(cluster.getProcessIds()));
+    trace.recordEvent("targets=" + ids);
+    return ids;
   }
 
   /** Returns the primary, or one, some or all of the processes of one role. */

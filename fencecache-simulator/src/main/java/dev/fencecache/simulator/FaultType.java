@@ -43,5 +43,11 @@ enum FaultType {
   /** A restore or a promotion loses commits. */
   HISTORY_CHANGE,
   /** A cache node, a relay or a replica joins or leaves. */
-  MEMBERSHIP_CHANGE
+  MEMBERSHIP_CHANGE,
+  /** A zone's nodes and clients go silent, and later restart with empty memory. */
+  ZONE_LOSS,
+  /** A zone is cut off from the others while its processes keep running. */
+  ZONE_PARTITION,
+  /** The members get zones, other zones or none. */
+  ZONE_CHANGE
 }

@@ -62,14 +62,16 @@ final class PlanGenerator {
 
   private static ClusterPlan.Shape drawShape(Choices choices, int cacheCount) {
     int copyCount = choices.chooseInt(1, 2, 2, 3);
+    int zoneCount = choices.chooseInt(0, 0, 2, 3);
     return cacheCount >= LARGE_CLUSTER_CACHE_COUNT
-        ? new ClusterPlan.Shape(6, 3, cacheCount, 16, copyCount)
+        ? new ClusterPlan.Shape(6, 3, cacheCount, 16, copyCount, zoneCount)
         : new ClusterPlan.Shape(
             choices.chooseInt(0, 1, 2, 2),
             choices.chooseInt(1, 2, 2, 3),
             cacheCount,
             choices.chooseBetween(2, 4),
-            copyCount);
+            copyCount,
+            zoneCount);
   }
 
   private static StoreSettings drawStoreSettings(Choices choices, int readsPerSecond) {

@@ -32,6 +32,24 @@ final class ProcessFaults {
     };
   }
 
+  /** The processes go silent with their connections open, and the undo restarts them. */
+  Runnable loseHosts(List<String> ids) {
+    ids.forEach(id -> cluster.findProcess(id).ifPresent(SimulatedProcess::pause));
+    return () -> crashProcesses(ids).run();
+  }
+
+  /** Cuts the processes off from all others, in both directions. */
+  Runnable isolateProcesses(List<String> ids) {
+    List<String> otherIds =
+        cluster.getProcessIds().stream().filter(id -> !ids.contains(id)).toList();
+    return partitionProcesses(ids, otherIds, /* oneWay= */ false);
+  }
+
+  Runnable delayProcesses(List<String> ids, long delayMillis) {
+    return injectFaults(
+        ids, new InjectedFaults(Set.of(), delayMillis, 0, 0, InjectedFaults.UNTHROTTLED));
+  }
+
   Runnable updateProcesses(
       List<String> ids, Consumer<SimulatedProcess> fault, Consumer<SimulatedProcess> undo) {
     List<SimulatedProcess> processes =
@@ -62,9 +80,7 @@ final class ProcessFaults {
   }
 
   Runnable delayCacheNodes(long delayMillis) {
-    return injectFaults(
-        cluster.getNodeIds(Role.CACHE),
-        new InjectedFaults(Set.of(), delayMillis, 0, 0, InjectedFaults.UNTHROTTLED));
+    return delayProcesses(cluster.getNodeIds(Role.CACHE), delayMillis);
   }
 
   Runnable delayReplicas(long lagMillis) {

@@ -20,9 +20,21 @@ public record ClusterPlan(
     ClientSettings client) {
   static final int PRIMARY_GROUP_SIZE = 3;
 
-  /** The process counts besides the primary group, and the number of copies of each entry. */
+  /**
+   * The process counts besides the primary group, the number of copies of each entry, and the
+   * number of zones: 0 for none.
+   */
   public record Shape(
-      int replicaCount, int relayCount, int cacheCount, int clientCount, int copyCount) {}
+      int replicaCount,
+      int relayCount,
+      int cacheCount,
+      int clientCount,
+      int copyCount,
+      int zoneCount) {
+    public Shape(int replicaCount, int relayCount, int cacheCount, int clientCount, int copyCount) {
+      this(replicaCount, relayCount, cacheCount, clientCount, copyCount, 0);
+    }
+  }
 
   /** Returns a small cluster with the product's default settings. */
   public static ClusterPlan createDefault(
@@ -47,6 +59,11 @@ public record ClusterPlan(
   public ClusterPlan withOrigin(OriginSettings newOrigin) {
     return new ClusterPlan(
         database, shape, maxDatabaseLatency, store, newOrigin, relay, cache, client);
+  }
+
+  public ClusterPlan withShape(Shape newShape) {
+    return new ClusterPlan(
+        database, newShape, maxDatabaseLatency, store, origin, relay, cache, client);
   }
 
   public ClusterPlan withCache(CacheSettings newCache) {

@@ -40,6 +40,9 @@ final class MessageChecker implements UnreliableLinks.Interceptor {
           recordRequest(new CallId(senderId, receiverId, get.callId()), List.of(get.key()));
       case CacheMessage.ForwardedGet request ->
           interceptMessage(senderId, receiverId, request.get());
+      case CacheMessage.SignedGet request -> interceptMessage(senderId, receiverId, request.get());
+      case CacheMessage.SignedHit hit ->
+          checkReply(new CallId(receiverId, senderId, hit.callId()), 0, hit.answer().answer());
       case OriginMessage.ReadRequest read ->
           recordRequest(new CallId(senderId, receiverId, read.callId()), read.keys());
       case OriginMessage.FenceRequest request ->

@@ -3,6 +3,7 @@ package dev.fencecache.simulator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.fencecache.client.engine.ClientEngine;
+import dev.fencecache.core.cluster.Location;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.MembershipRow;
@@ -53,6 +54,7 @@ public final class SimulatedCluster {
   private final Map<String, Supplier<Membership>> membershipSuppliers = new HashMap<>();
   private final Map<String, Database> databases = new HashMap<>();
   private final Map<String, Long> endedProcessCounts = new TreeMap<>();
+  private int zoneCount;
   private Membership membership;
   private ReadPolicy readPolicy = ReadPolicy.CACHE_ALL;
 
@@ -65,6 +67,7 @@ public final class SimulatedCluster {
         plan.database() == DatabaseKind.STORE
             ? new StoreBackend(network, plan, random.split(), answers)
             : new ModelBackend(network, plan, random.split(), answers);
+    this.zoneCount = plan.shape().zoneCount();
     this.membership = createMembership(plan.shape());
     network.setLinkBehavior(links);
     links.addInterceptor(new MessageChecker(answers));
@@ -167,9 +170,40 @@ public final class SimulatedCluster {
 
   /** Commits {@code members} as the next version of the member list. */
   public void publishMembership(List<Member> members) {
-    membership = new Membership(membership.version() + 1, members, membership.copyCount());
+    membership =
+        new Membership(
+            membership.version() + 1,
+            members.stream().map(this::locateMember).toList(),
+            membership.copyCount());
     byte[] row = MembershipCodec.encodeRow(new MembershipRow(membership, readPolicy));
     backend.commitWrites(List.of(new Write(Membership.ROW_KEY, row, Write.ANY_VERSION)));
+  }
+
+  /** Moves the members into {@code newCount} zones. A client keeps its zone until it restarts. */
+  public void publishZones(int newCount) {
+    zoneCount = newCount;
+    publishMembership(membership.members());
+  }
+
+  /** Returns the ids of the nodes and clients in the zone of the process {@code id}. */
+  public List<String> listZoneProcessIds(String id) {
+    return getProcessIds().stream()
+        .filter(other -> findLocation(other).equals(findLocation(id)))
+        .toList();
+  }
+
+  /** Each role's processes take the zones in turn. */
+  private Location findLocation(String id) {
+    if (zoneCount == 0) {
+      return Location.UNKNOWN;
+    }
+    int number = Integer.parseInt(id.substring(id.lastIndexOf('-') + 1));
+    return new Location("zone-" + ((number - 1) % zoneCount + 1));
+  }
+
+  private Member locateMember(Member member) {
+    return new Member(
+        member.id(), member.role(), member.host(), member.port(), findLocation(member.id()));
   }
 
   public void publishUncachedPrefixes(List<String> prefixes) {
@@ -238,12 +272,16 @@ public final class SimulatedCluster {
   }
 
   private void startClient(SimulatedProcess process, Membership configuredMembership) {
-    var engine = new ClientEngine(process, configuredMembership.members(), plan.client());
+    var engine =
+        new ClientEngine(
+            process,
+            configuredMembership.members(),
+            plan.client().withLocation(findLocation(process.getNodeId())));
     clients.put(process.getNodeId(), new SimulatedClient(network, process, engine, answers));
     engine.start();
   }
 
-  private static Membership createMembership(ClusterPlan.Shape shape) {
+  private Membership createMembership(ClusterPlan.Shape shape) {
     var counts = new EnumMap<Role, Integer>(Role.class);
     counts.put(Role.PRIMARY_GROUP, ClusterPlan.PRIMARY_GROUP_SIZE);
     counts.put(Role.REPLICA, shape.replicaCount());
@@ -253,7 +291,7 @@ public final class SimulatedCluster {
     counts.forEach(
         (role, count) ->
             IntStream.rangeClosed(1, count)
-                .forEach(number -> members.add(createMember(role, number))));
+                .forEach(number -> members.add(locateMember(createMember(role, number)))));
     return new Membership(0, members, shape.copyCount());
   }
 }

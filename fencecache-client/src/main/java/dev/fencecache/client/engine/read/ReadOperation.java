@@ -206,7 +206,12 @@ final class ReadOperation extends RoutedOperation {
           .getBatcher()
           .sendRead(
               new GetCall(
-                  reader, this, router.selectFirstHop(key, target), target, floor, priority),
+                  reader,
+                  this,
+                  router.getBatcher().selectFirstHop(target),
+                  target,
+                  floor,
+                  priority),
               target);
     } else {
       target.sendCall(new GetCall(reader, this, target, target, floor, priority));

@@ -80,7 +80,7 @@ public final class ReadBatcher extends DeadlineQueue.Entry {
   }
 
   /** Returns the node to which a read for {@code target} is sent. */
-  Peer selectFirstHop(Peer target) {
+  public Peer selectFirstHop(Peer target) {
     Integer index =
         forwarding && readCount % READS_PER_DIRECT_READ != 0 ? gridIndexes.get(target) : null;
     if (index == null) {

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Maps keys and roles to peers, following the membership. Confined to the event loop. */
 public final class Router {
@@ -49,6 +50,7 @@ public final class Router {
   private final Map<Member, Peer> peers = new LinkedHashMap<>();
   private final Location configuredLocation;
   private Location location;
+  private boolean zoneMissing;
   private Membership membership = Membership.EMPTY;
   private Placement placement = Placement.of(Membership.EMPTY);
   private Peer[][] preferenceLists = new Peer[Key.SLOT_COUNT][];
@@ -109,6 +111,7 @@ public final class Router {
 
     cacheNodes = placement.getCacheNodes().stream().map(this::connectPeer).toArray(Peer[]::new);
     batcher.setNodes(cacheNodes);
+    checkZone();
     replicas =
         newMembership.getMembers(Role.REPLICA).stream()
             .map(member -> new ReplicaState(connectPeer(member)))
@@ -262,11 +265,6 @@ public final class Router {
     return NO_RANK;
   }
 
-  /** Returns the node to which a read for {@code target}, one of the key's nodes, is sent. */
-  public Peer selectFirstHop(Key key, Peer target) {
-    return batcher.selectFirstHop(target);
-  }
-
   /** Returns the cache nodes in the order of the member list. */
   public List<Peer> listCacheNodes() {
     return List.of(cacheNodes);
@@ -305,6 +303,25 @@ public final class Router {
 
   public void reportPrimaryError(RequestError error) {
     locator.reportError(error);
+  }
+
+  /** A misspelled zone causes no error, but sends most reads to other zones. */
+  private void checkZone() {
+    boolean missing =
+        placement.isZoned()
+            && location.isKnown()
+            && Arrays.stream(cacheNodes).noneMatch(Peer::isLocal);
+    if (missing && !zoneMissing) {
+      LoggerFactory.getLogger(Router.class)
+          .warn(
+              "zone={} has no cache node, so reads go to zones={}",
+              location.zone(),
+              placement.getCacheNodes().stream()
+                  .map(node -> node.location().zone())
+                  .distinct()
+                  .toList());
+    }
+    zoneMissing = missing;
   }
 
   private double computeRankCost(int rank) {
