@@ -35,6 +35,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * A connection to a fencecache cluster, whose reads are at most five seconds stale. Use one client
@@ -362,6 +363,11 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
       try {
         if (!connectTimeout.isZero()) {
           client.awaitFirstProbe(connectTimeout, seeds);
+        }
+        // A misspelled zone fails no read, and would show only as traffic between zones.
+        String zoneWarning = client.engine.getZoneWarning();
+        if (zoneWarning != null) {
+          LoggerFactory.getLogger(FenceCacheClient.class).warn("{}", zoneWarning);
         }
         Duration warmUp =
             Objects.requireNonNullElse(

@@ -165,6 +165,11 @@ public final class ClientEngine {
     return prober.appendRefusalReason(message);
   }
 
+  /** Returns a warning if this client's zone has no cache node. */
+  public @Nullable String getZoneWarning() {
+    return router.getZoneWarning();
+  }
+
   /** Opens a session that starts from this engine's first probe. */
   public SessionState openSession() {
     return new SessionState(prober.getWindow(), maxSessionKeyCount);

@@ -19,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /** Maps keys and roles to peers, following the membership. Confined to the event loop. */
 public final class Router {
@@ -50,7 +49,7 @@ public final class Router {
   private final Map<Member, Peer> peers = new LinkedHashMap<>();
   private final Location configuredLocation;
   private Location location;
-  private boolean zoneMissing;
+  private volatile @Nullable String zoneWarning;
   private Membership membership = Membership.EMPTY;
   private Placement placement = Placement.of(Membership.EMPTY);
   private Peer[][] preferenceLists = new Peer[Key.SLOT_COUNT][];
@@ -95,6 +94,13 @@ public final class Router {
     return location;
   }
 
+  /**
+   * Returns a warning if the cluster has zones and this client's is not one of them. Thread-safe.
+   */
+  public @Nullable String getZoneWarning() {
+    return zoneWarning;
+  }
+
   public HedgeBudget getHedgeBudget() {
     return hedgeBudget;
   }
@@ -111,7 +117,7 @@ public final class Router {
 
     cacheNodes = placement.getCacheNodes().stream().map(this::connectPeer).toArray(Peer[]::new);
     batcher.setNodes(cacheNodes);
-    checkZone();
+    zoneWarning = describeMissingZone();
     replicas =
         newMembership.getMembers(Role.REPLICA).stream()
             .map(member -> new ReplicaState(connectPeer(member)))
@@ -305,23 +311,19 @@ public final class Router {
     locator.reportError(error);
   }
 
-  /** A misspelled zone causes no error, but sends most reads to other zones. */
-  private void checkZone() {
-    boolean missing =
-        placement.isZoned()
-            && location.isKnown()
-            && Arrays.stream(cacheNodes).noneMatch(Peer::isLocal);
-    if (missing && !zoneMissing) {
-      LoggerFactory.getLogger(Router.class)
-          .warn(
-              "zone={} has no cache node, so reads go to zones={}",
-              location.zone(),
-              placement.getCacheNodes().stream()
-                  .map(node -> node.location().zone())
-                  .distinct()
-                  .toList());
+  private @Nullable String describeMissingZone() {
+    if (!placement.isZoned()
+        || !location.isKnown()
+        || Arrays.stream(cacheNodes).anyMatch(Peer::isLocal)) {
+      return null;
     }
-    zoneMissing = missing;
+    return "zone=%s has no cache node, so reads go to zones=%s"
+        .formatted(
+            location.zone(),
+            placement.getCacheNodes().stream()
+                .map(node -> node.location().zone())
+                .distinct()
+                .toList());
   }
 
   private double computeRankCost(int rank) {
