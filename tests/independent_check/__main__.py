@@ -23,6 +23,7 @@ def main() -> int:
     parser.add_argument("--only", choices=PARTS, help="run one part instead of all")
     parser.add_argument("--phases", nargs="+", help="run these fault phases, in this order")
     parser.add_argument("--settings", type=json.loads, default={}, help="cluster settings, as JSON")
+    parser.add_argument("--zones", action="store_true", help="use three zones, and add their faults")
     parser.add_argument("--seed", type=int, default=random.randrange(1_000_000))
     parser.add_argument("--output", type=Path, help="a new directory for the records and logs")
     parser.add_argument("--record", type=Path, help="check this record.json instead of recording")
@@ -45,7 +46,7 @@ def main() -> int:
         elif part == "interfaces":
             passed &= check_interfaces(directory)
         else:
-            cluster = Cluster(directory, arguments.settings)
+            cluster = Cluster(directory, arguments.settings, arguments.zones)
             passed &= report_record(record_run(cluster, part, arguments.phases))
     return 0 if passed else 1
 

@@ -21,12 +21,19 @@ DRIVER_SOURCE = "tools/independent-check/src/main/java/dev/fencecache/independen
 NEAR_CACHE_BYTES = {"client-1": 32 << 20, "client-2": 0}
 DRIVERS = list(NEAR_CACHE_BYTES)
 GATEWAYS = ["gateway-1", "gateway-2", "gateway-3"]
+ZONES = ["zone-1", "zone-2", "zone-3"]
 BUSY_GATEWAY = GATEWAYS[0]
 DEFAULT_SETTINGS = {"cache_threads": 2, "store_min_log": "8MiB"}
 
 
+def find_zone(process: str) -> str:
+    """Each role's processes take the zones in turn."""
+    return ZONES[(int(process.rpartition("-")[2]) - 1) % len(ZONES)]
+
+
 class Cluster:
-    def __init__(self, directory: Path, settings: dict[str, Any]) -> None:
+    def __init__(self, directory: Path, settings: dict[str, Any], has_zones: bool = False) -> None:
+        self.has_zones = has_zones
         self.directory = directory
         self.settings = settings
         self.checkout = PROJECT_DIRECTORY
@@ -61,6 +68,8 @@ class Cluster:
         # Only the callers that use TLS present credentials.
         settings["authentication"] = self.settings.get("tls", False)
         counts = ["--relays=2", f"--gateways={len(GATEWAYS)}"]
+        if self.has_zones:
+            counts.append(f"--zone-count={len(ZONES)}")
         self.get_launcher().start_with_settings(DEFAULT_SETTINGS | self.settings | settings, *counts, *options)
         self.nodes = self.get_launcher().read_nodes()
         if self.settings.get("tls"):
@@ -80,7 +89,8 @@ class Cluster:
         source = self.checkout / DRIVER_SOURCE
         with (self.data_directory / "logs" / f"{name}.log").open("ab") as log:
             self.drivers[name] = subprocess.Popen(
-                [*java, str(source), *arguments], stdout=log, stderr=log
+                [*java, str(source), *arguments], stdout=log, stderr=log,
+                env=os.environ | ({"FENCECACHE_ZONE": find_zone(name)} if self.has_zones else {}),
             )
         wait_until(lambda: self.open_connection("java", name), f"driver={name}")
 

@@ -12,7 +12,7 @@ from functools import partial
 from . import postgres_restores
 from harness import wait_until
 
-from .cluster import BUSY_GATEWAY, DRIVERS, GATEWAYS, Cluster
+from .cluster import BUSY_GATEWAY, DRIVERS, GATEWAYS, ZONES, Cluster, find_zone
 from .postgres import Postgres
 from .record import Call, HistoryChange, Interval, Record
 
@@ -61,6 +61,12 @@ class FaultInjector:
             "pause_beyond_retention": self.pause_beyond_retention,
             "rolling_restart": lambda: self.cluster.run_command("restart"),
         }
+        if self.cluster.has_zones:
+            phases |= {
+                "lose_zones": lambda: self.disturb_each_zone(self.lose_hosts),
+                "isolate_zones": lambda: self.disturb_each_zone(self.isolate_processes),
+                "drain_zones": self.drain_zones,
+            }
         if postgres is None:
             return {
                 "install_snapshot": self.install_snapshot,
@@ -158,6 +164,28 @@ class FaultInjector:
             for process in processes:
                 self.cluster.send_signal(process, signal.SIGCONT)
                 self.record.pauses.append(Interval(process, start, time.monotonic()))
+
+    def disturb_each_zone(self, inject_fault: Callable[[list[str]], None]) -> None:
+        for zone in ZONES:
+            inject_fault([process for process in self.servers + READERS if find_zone(process) == zone])
+            time.sleep(3)
+
+    def lose_hosts(self, processes: list[str]) -> None:
+        """The processes go silent without a connection reset, and then start anew."""
+        start = time.monotonic()
+        for process in processes:
+            self.cluster.send_signal(process, signal.SIGSTOP)
+        time.sleep(FAULT_DURATION_S)
+        self.record.pauses.extend(Interval(process, start, time.monotonic()) for process in processes)
+        self.kill_processes(processes)
+
+    def drain_zones(self) -> None:
+        for zone in ZONES:
+            for action in ("drain", "enable"):
+                self.cluster.run_command("member", action, f"--zone={zone}")
+
+    def list_zone_options(self, node_id: str) -> list[str]:
+        return [f"--zone={find_zone(node_id)}"] if self.cluster.has_zones else []
 
     def pause_beyond_retention(self) -> None:
         self.pause_processes(self.choose_one_per_role(), RETENTION_S + 10)
@@ -268,12 +296,12 @@ class FaultInjector:
     def replace_members(self) -> None:
         """Gives each member an address of its own. Only then do followers forward log entries."""
         for node_id, host in zip(self.members[1:], ["127.0.0.2", "127.0.0.3"], strict=True):
-            self.cluster.run_command("member", "replace", node_id, "--host", host)
+            self.cluster.run_command("member", "replace", node_id, "--host", host, *self.list_zone_options(node_id))
         self.wait_for_metric(self.members, "raft_forwarded_bytes_total")
 
     def change_members(self) -> None:
         """Moves slots to a new cache node, and then back to nodes that had given them up."""
-        self.cluster.run_command("member", "add", "cache")
+        self.cluster.run_command("member", "add", "cache", *self.list_zone_options("cache-1"))
         (added,) = set(self.cluster.list_nodes("cache")) - set(self.caches)
         for action, node_id in [("drain", "cache-1"), ("enable", "cache-1"), ("remove", added)]:
             time.sleep(2)
