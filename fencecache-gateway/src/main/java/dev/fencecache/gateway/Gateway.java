@@ -4,41 +4,57 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fencecache.gateway.command.ClusterClient;
 import dev.fencecache.gateway.connection.ConnectionRegistry;
+import dev.fencecache.gateway.connection.ConnectionTotals;
+import dev.fencecache.gateway.connection.LoopBalancer;
 import dev.fencecache.gateway.http.HttpAuthorizer;
 import dev.fencecache.gateway.http.HttpConnection;
 import dev.fencecache.gateway.resp.RedisWriteMode;
 import dev.fencecache.gateway.resp.RespConnection;
 import dev.fencecache.transport.NettyRuntime;
+import dev.fencecache.transport.TlsRecordCodec;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
- * RESP and HTTP listeners in front of a client. They share the client's event loop, so a near-cache
- * hit involves one thread.
+ * RESP and HTTP listeners in front of a client. Connections open on the client's event loop, and
+ * spread to further loops under load. All loops share one near cache and one session.
  */
 public final class Gateway {
   private static final int STALL_CHECKS_PER_TIMEOUT = 10;
+  private static final int MAX_DEFAULT_THREAD_COUNT = 16;
 
   private final NettyRuntime runtime;
   private final GatewaySettings settings;
+  private final ConnectionTotals totals;
   private final ConnectionRegistry registry;
   private final List<Channel> listeners = new CopyOnWriteArrayList<>();
 
-  /** Creates a gateway without listeners. Closing the runtime stops it. */
+  /**
+   * Creates a gateway without listeners. Blocks, so call it off the event loop. Closing the runtime
+   * stops it.
+   */
   public Gateway(NettyRuntime runtime, ClusterClient client, GatewaySettings settings) {
     this.runtime = runtime;
     this.settings = settings;
-    registry = new ConnectionRegistry(client, settings.limits(), runtime.getMetrics());
-    runtime.execute(
-        () ->
-            runtime.scheduleRepeating(
-                settings.limits().stallTimeout().toNanos() / STALL_CHECKS_PER_TIMEOUT,
-                () -> registry.closeStalledConnections(runtime.readNanos())));
+    totals = new ConnectionTotals(settings.limits(), runtime.getMetrics());
+    registry = addLoop(runtime, client);
+    int loopCount =
+        settings.threadCount() > 0
+            ? settings.threadCount()
+            : Math.min(MAX_DEFAULT_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
+    if (loopCount > 1) {
+      for (NettyRuntime loop : runtime.createLoops(loopCount).subList(1, loopCount)) {
+        addLoop(loop, new ForwardingClient(client, runtime, loop));
+      }
+      var balancer = new LoopBalancer(totals, Math.max(1, settings.threadCount()));
+      scheduleRepeating(runtime, LoopBalancer.INTERVAL, balancer::balanceConnections);
+    }
   }
 
   /** Starts to listen, and returns the bound address. Blocks, so call it off the event loop. */
@@ -47,8 +63,8 @@ public final class Gateway {
         runtime.bindServer(
             listener.address(),
             listener.tls(),
-            _ -> runtime.getEventLoop(),
             channel -> {
+              TlsRecordCodec.replaceSslHandler(channel.pipeline());
               switch (listener.protocol()) {
                 case RESP -> acceptRespChannel(channel, listener);
                 case HTTP -> acceptHttpChannel(channel, listener);
@@ -64,7 +80,20 @@ public final class Gateway {
    */
   public void drain(Runnable listener) {
     listeners.forEach(Channel::close);
-    registry.drain(listener);
+    totals.drain(listener);
+  }
+
+  private ConnectionRegistry addLoop(NettyRuntime loop, ClusterClient client) {
+    ConnectionRegistry added = totals.createRegistry(client, loop.getEventLoop());
+    scheduleRepeating(
+        loop,
+        settings.limits().stallTimeout().dividedBy(STALL_CHECKS_PER_TIMEOUT),
+        () -> added.closeStalledConnections(loop.readNanos()));
+    return added;
+  }
+
+  private static void scheduleRepeating(NettyRuntime loop, Duration interval, Runnable task) {
+    loop.execute(() -> loop.scheduleRepeating(interval.toNanos(), task));
   }
 
   private void acceptRespChannel(Channel channel, Listener listener) {
@@ -95,7 +124,7 @@ public final class Gateway {
 
   /** Returns true, or closes the channel. At the connection limit, it first sends the refusal. */
   private boolean tryAccept(Channel channel, String refusalFormat) {
-    if (registry.isDraining()) {
+    if (totals.isDraining()) {
       // Its caller reconnects, as those of idle connections do. An error would fail its request.
       var _ = channel.close();
       return false;
@@ -106,7 +135,7 @@ public final class Gateway {
       String reason =
           atDescriptorLimit
               ? "the gateway's file descriptor limit (ulimit -n) allows connection_count="
-                  + registry.getConnectionCount()
+                  + totals.getConnectionCount()
               : "the gateway is at max_connection_count=" + settings.limits().maxConnectionCount();
       channel
           .writeAndFlush(Unpooled.copiedBuffer(refusalFormat.formatted(reason), UTF_8))

@@ -24,7 +24,7 @@ class DescriptorLimitTest {
     private GatewayProcess() {}
 
     public static void main(String[] arguments) throws IOException {
-      var settings = new GatewaySettings(RedisWriteMode.REJECT, ConnectionLimits.DEFAULTS);
+      var settings = new GatewaySettings(RedisWriteMode.REJECT, ConnectionLimits.DEFAULTS, 1);
       try (var runtime = new NettyRuntime("gateway-1", TransportSettings.createDefault())) {
         var gateway = new Gateway(runtime, new ScriptedClient(), settings);
         System.out.println(

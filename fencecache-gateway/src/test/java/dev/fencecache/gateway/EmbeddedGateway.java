@@ -7,6 +7,7 @@ import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.gateway.connection.ConnectionLimits;
 import dev.fencecache.gateway.connection.ConnectionRegistry;
+import dev.fencecache.gateway.connection.ConnectionTotals;
 import dev.fencecache.gateway.http.HttpAuthorizer;
 import dev.fencecache.gateway.http.HttpConnection;
 import dev.fencecache.gateway.resp.RedisWriteMode;
@@ -68,7 +69,9 @@ final class EmbeddedGateway {
 
   EmbeddedGateway(AccessPolicy policy) {
     this.policy = policy;
-    registry = new ConnectionRegistry(client, LIMITS, metrics);
+    registry =
+        new ConnectionTotals(LIMITS, metrics)
+            .createRegistry(client, new EmbeddedChannel().eventLoop());
   }
 
   static String encodeCommands(String... commands) {

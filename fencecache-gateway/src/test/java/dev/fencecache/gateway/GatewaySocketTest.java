@@ -31,7 +31,7 @@ class GatewaySocketTest {
       new Gateway(
           runtime,
           new ScriptedClient(),
-          new GatewaySettings(RedisWriteMode.COMMIT, EmbeddedGateway.LIMITS));
+          new GatewaySettings(RedisWriteMode.COMMIT, EmbeddedGateway.LIMITS, 1));
   private final InetSocketAddress respAddress =
       openListener(gateway, Listener.Protocol.RESP, EmbeddedGateway.ANONYMOUS);
   private final InetSocketAddress httpAddress =

@@ -315,7 +315,7 @@ class PipelineTest {
     var drained = new AtomicBoolean();
     client.paused = true;
     caller.sendCommands("DB.PUT a 2");
-    gateway.registry.drain(() -> drained.set(true));
+    gateway.registry.getTotals().drain(() -> drained.set(true));
     caller.sendCommands("DB.PUT a 3");
     assertThat(drained).isFalse();
 

@@ -277,7 +277,7 @@ class RespPermitTest {
   void completesOpenBlockBeforeDrainCompletes(String lastCommand) {
     var drained = new AtomicBoolean();
     caller.sendCommands("MULTI", "GET a");
-    gateway.registry.drain(() -> drained.set(true));
+    gateway.registry.getTotals().drain(() -> drained.set(true));
     assertThat(caller.sendCommands("GET b")).isEqualTo(joinLines("+QUEUED"));
     assertThat(drained).isFalse();
 

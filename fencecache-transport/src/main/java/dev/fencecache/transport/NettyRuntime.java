@@ -106,7 +106,12 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
    * off the event loop.
    */
   public ServerContext createPool(int loopCount) {
-    return loopCount == 1 ? this : new EventLoopPool(createLoops(loopCount));
+    if (loopCount == 1) {
+      return this;
+    }
+    List<NettyRuntime> loops = createLoops(loopCount);
+    loops.forEach(loop -> loop.execute(() -> loop.connections.divideBufferLimit(loopCount)));
+    return new EventLoopPool(loops);
   }
 
   /** Like {@link #createPool}, but returns the event loops themselves, with this one first. */
@@ -115,7 +120,6 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
     while (loops.size() < loopCount) {
       loops.add(new NettyRuntime(nodeId, settings, metrics, opener, loops.size()));
     }
-    loops.forEach(loop -> loop.execute(() -> loop.connections.divideBufferLimit(loopCount)));
     workers = List.copyOf(loops.subList(1, loopCount));
     setFaults(faults);
     return loops;
@@ -155,22 +159,13 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
                 .attachChannel(channel));
   }
 
-  /** Binds a listener whose channels this event loop serves. */
-  public Channel bindServer(
-      SocketAddress address, @Nullable TlsContexts tls, Consumer<Channel> initializer) {
-    return bindServer(address, tls, channel -> eventLoop, initializer);
-  }
-
   /**
-   * Binds a TCP or Unix socket listener of any protocol. {@code initializer} runs on the event loop
-   * that {@code loopSelector} returns for the channel, after the TLS handshake if there is one.
-   * Blocks, so call it off the event loop.
+   * Binds a TCP or Unix socket listener of any protocol. {@code initializer} runs on this event
+   * loop, after the TLS handshake if there is one. Blocks, so call it off the event loop.
    */
   public Channel bindServer(
-      SocketAddress address,
-      @Nullable TlsContexts tls,
-      Function<Channel, EventLoop> loopSelector,
-      Consumer<Channel> initializer) {
+      SocketAddress address, @Nullable TlsContexts tls, Consumer<Channel> initializer) {
+
     Consumer<Channel> admission =
         channel -> {
           String limit = quota.admitClient(channel, Integer.MAX_VALUE);
@@ -183,8 +178,7 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
           }
         };
     return opener.bindListener(
-        address,
-        channel -> opener.acceptChannel(channel, tls, loopSelector.apply(channel), admission));
+        address, channel -> opener.acceptChannel(channel, tls, eventLoop, admission));
   }
 
   /**

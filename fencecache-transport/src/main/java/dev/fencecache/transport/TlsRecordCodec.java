@@ -8,6 +8,7 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslHandler;
+import java.nio.ByteBuffer;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
 
@@ -17,7 +18,7 @@ import javax.net.ssl.SSLException;
  * cipher (journal/sparse-reads.md). Failures reach the pipeline, and not the promise of a write.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The void promise reports to the pipeline.
-final class TlsRecordCodec extends ChannelDuplexHandler {
+public final class TlsRecordCodec extends ChannelDuplexHandler {
   private static final int MAX_CONTENT_BYTES = 16 * 1024;
 
   /** Fits a record's header and tag, and a key update before it. */
@@ -30,7 +31,7 @@ final class TlsRecordCodec extends ChannelDuplexHandler {
   }
 
   /** Replaces the pipeline's TLS handler, if it has one with the native engine. */
-  static void replaceSslHandler(ChannelPipeline pipeline) {
+  public static void replaceSslHandler(ChannelPipeline pipeline) {
     if (!pipeline.channel().eventLoop().inEventLoop()) {
       // Netty would activate the codec later, and send the frames in between unencrypted.
       throw new IllegalStateException("the TLS handler must be replaced on the channel's loop");
@@ -39,6 +40,22 @@ final class TlsRecordCodec extends ChannelDuplexHandler {
         && handler.engine() instanceof ReferenceCountedOpenSslEngine engine) {
       engine.retain();
       pipeline.replace(handler, null, new TlsRecordCodec(engine));
+    }
+  }
+
+  /** Sends the TLS alert that ends the output, if the pipeline has either kind of TLS handler. */
+  public static void closeOutbound(ChannelPipeline pipeline) {
+    if (pipeline.first() instanceof SslHandler handler) {
+      handler.closeOutbound();
+    } else if (pipeline.first() instanceof TlsRecordCodec codec) {
+      codec.engine.closeOutbound();
+      ByteBuffer alert = ByteBuffer.allocate(MAX_OVERHEAD_BYTES);
+      try {
+        codec.engine.wrap(ByteBuffer.allocate(0), alert);
+        pipeline.firstContext().writeAndFlush(Unpooled.wrappedBuffer(alert.flip()));
+      } catch (SSLException e) {
+        pipeline.fireExceptionCaught(e);
+      }
     }
   }
 
@@ -87,6 +104,9 @@ final class TlsRecordCodec extends ChannelDuplexHandler {
         } finally {
           record.release();
         }
+      }
+      if (!promise.isVoid()) {
+        context.write(Unpooled.EMPTY_BUFFER, promise);
       }
     } finally {
       content.release();

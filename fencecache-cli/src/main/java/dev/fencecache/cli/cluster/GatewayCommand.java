@@ -161,6 +161,12 @@ public final class GatewayCommand implements Callable<Integer> {
   private int maxConnectionCount = GatewayConfig.DEFAULTS.maxConnectionCount();
 
   @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "The event loops, or 0 for as many as the load needs.")
+  private int threads = GatewayConfig.DEFAULTS.threads();
+
+  @Option(
       names = "--start-timeout",
       paramLabel = "SECONDS",
       description =
@@ -185,7 +191,12 @@ public final class GatewayCommand implements Callable<Integer> {
                 : new HostGatewayConfig.AdminPort(adminHost, adminPort, monitoringCredentialFile),
             redisWriteMode,
             new GatewayConfig(
-                Map.of(), maxConnectionCount, bufferMemory, nearCacheMemory, sharedSession),
+                Map.of(),
+                maxConnectionCount,
+                bufferMemory,
+                nearCacheMemory,
+                sharedSession,
+                threads),
             startTimeoutSeconds);
     var jvmOptions = new ArrayList<>(JvmOptions.createForGateway(config.gateway()));
     // No configuration file can hold them, as it does for a member.

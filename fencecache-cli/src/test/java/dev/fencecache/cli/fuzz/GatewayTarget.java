@@ -23,6 +23,7 @@ import dev.fencecache.gateway.command.ClusterClient;
 import dev.fencecache.gateway.command.SessionPosition;
 import dev.fencecache.gateway.connection.ConnectionLimits;
 import dev.fencecache.gateway.connection.ConnectionRegistry;
+import dev.fencecache.gateway.connection.ConnectionTotals;
 import dev.fencecache.gateway.http.HttpAuthorizer;
 import dev.fencecache.gateway.http.HttpConnection;
 import dev.fencecache.gateway.resp.RedisWriteMode;
@@ -111,7 +112,10 @@ record GatewayTarget(BiConsumer<ConnectionRegistry, Channel> initializer, List<S
     var client = new RecordingClient();
     var metrics = new Metrics();
     var channel = new EmbeddedChannel();
-    initializer.accept(new ConnectionRegistry(client, ConnectionLimits.DEFAULTS, metrics), channel);
+    initializer.accept(
+        new ConnectionTotals(ConnectionLimits.DEFAULTS, metrics)
+            .createRegistry(client, channel.eventLoop()),
+        channel);
     var packets = new ArrayList<ByteBuf>();
     for (int offset = 0; offset < input.length && channel.isOpen(); offset += packetBytes) {
       packets.add(

@@ -18,6 +18,7 @@ import java.util.function.Predicate;
 /**
  * The calls of the Java client that the gateway makes, all in one session. Every decision about
  * freshness is behind this interface. Callbacks run on the event loop, possibly within the call.
+ * The methods without a callback are thread-safe, and the others are confined to that loop.
  */
 public interface ClusterClient {
   void read(Key key, ReadRequirement requirement, ReadCallback callback);

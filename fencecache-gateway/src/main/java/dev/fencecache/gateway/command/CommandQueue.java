@@ -38,13 +38,13 @@ public final class CommandQueue {
     long readNanos();
   }
 
-  private final ClusterClient client;
   private final ConnectionFloor floor;
   private final ReadWindow readWindow;
   private final Output output;
   private final ArrayDeque<Command> started = new ArrayDeque<>();
   private final ArrayDeque<Command> waiting = new ArrayDeque<>();
   private final Set<Key> startedCommitKeys = new HashSet<>();
+  private ClusterClient client;
   private int waitingCommitCount;
   private long byteCount;
   private long replyCount;
@@ -54,7 +54,7 @@ public final class CommandQueue {
   public CommandQueue(ClusterClient client, ReadWindow.Total readTotal, Output output) {
     this.readWindow = new ReadWindow(readTotal, this);
     this.client = client;
-    this.floor = new ConnectionFloor(client);
+    this.floor = new ConnectionFloor(this);
     this.output = output;
   }
 
@@ -80,7 +80,8 @@ public final class CommandQueue {
         requirement,
         fresh -> {
           Answer answer = fresh.getAnswer();
-          if (ViewExpansion.needsExpansion(answer) || !output.isWritable()) {
+          // Another thread can have entered a new history since the requirement was found.
+          if (ViewExpansion.needsExpansion(answer) || !output.isWritable() || floor.isOutdated()) {
             return false;
           }
           floor.observePosition(answer.historyId(), answer.validFrom());
@@ -139,6 +140,12 @@ public final class CommandQueue {
     return client.formatToken(floor.computeTokenFloor());
   }
 
+  /** Replaces what belongs to the connection's previous event loop. Requires {@link #isEmpty}. */
+  public void switchEventLoop(ClusterClient newClient, ReadWindow.Total readTotal) {
+    client = newClient;
+    readWindow.switchTotal(readTotal);
+  }
+
   /** Discards every command. A commit that has not started never does. */
   public void clear() {
     started.forEach(Command::cancel);
@@ -165,6 +172,10 @@ public final class CommandQueue {
 
   ReadWindow getReadWindow() {
     return readWindow;
+  }
+
+  boolean isWritable() {
+    return output.isWritable();
   }
 
   boolean isFirst(Command command) {

@@ -15,20 +15,21 @@ import org.jspecify.annotations.Nullable;
  * DB.SYNC} replaces it with a new probe. On a host gateway, connections share one.
  */
 final class ConnectionFloor implements ResultCallback<LogPosition> {
-  private final ClusterClient client;
+  private final CommandQueue queue;
   private final SessionPosition sessionPosition;
   private final List<ResultCallback<ReadRequirement>> waiters = new ArrayList<>();
   private @Nullable ReadRequirement requirement;
   private long historyId = LogPosition.NO_HISTORY;
   private long highestPosition;
+  private LogPosition highestReply = new LogPosition(LogPosition.NO_HISTORY, -1);
   private long sessionLossCount;
   private boolean pendingProbeOutdated;
   private boolean lossUnreported;
   private boolean mayShareProbe = true;
 
-  ConnectionFloor(ClusterClient client) {
-    this.client = client;
-    this.sessionPosition = client.getSessionPosition();
+  ConnectionFloor(CommandQueue queue) {
+    this.queue = queue;
+    this.sessionPosition = queue.getClient().getSessionPosition();
   }
 
   /** Returns the requirement of a plain read, or null if it needs a new opening probe. */
@@ -102,11 +103,16 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
   boolean hasLostPosition() {
     return historyId != LogPosition.NO_HISTORY
         && (sessionLossCount != sessionPosition.getLossCount()
-            || !client.getLineage().containsPosition(getHighestPosition()));
+            || !queue.getClient().getLineage().containsPosition(getHighestPosition()));
   }
 
   void observePosition(long observedHistoryId, long position) {
-    sessionPosition.observePosition(new LogPosition(observedHistoryId, position));
+    // The loss of a position implies that of every later one.
+    if (observedHistoryId == highestReply.historyId() && position <= highestReply.position()) {
+      return;
+    }
+    highestReply = new LogPosition(observedHistoryId, position);
+    sessionPosition.observeReply(highestReply);
     if (historyId == LogPosition.NO_HISTORY) {
       sessionLossCount = sessionPosition.getLossCount();
       historyId = observedHistoryId;
@@ -114,8 +120,11 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
     if (observedHistoryId == historyId) {
       highestPosition = Math.max(highestPosition, position);
     } else if (!hasLostPosition()
-        && client.getLineage().containsPosition(new LogPosition(observedHistoryId, position))) {
-      historyId = client.getLineage().historyId();
+        && queue
+            .getClient()
+            .getLineage()
+            .containsPosition(new LogPosition(observedHistoryId, position))) {
+      historyId = queue.getClient().getLineage().historyId();
       highestPosition = Math.max(highestPosition, position);
     } else {
       clearRequirement();
@@ -172,7 +181,7 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
 
   private void sendProbe() {
     pendingProbeOutdated = false;
-    client.probe(this);
+    queue.getClient().probe(this);
   }
 
   private List<ResultCallback<ReadRequirement>> takeWaiters() {

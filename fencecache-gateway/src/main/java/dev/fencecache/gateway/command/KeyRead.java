@@ -92,6 +92,18 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
     command.sendRead(this);
   }
 
+  /** Keeps an answer of the near cache, unless it has parts to read or exceeds a byte limit. */
+  boolean tryTakeAnswer(FreshAnswer fresh) {
+    Answer hit = command.omitsValues() ? omitValue(fresh.getAnswer()) : fresh.getAnswer();
+    if ((!command.omitsValues() && ViewExpansion.needsExpansion(hit))
+        || !command.tryReserve(countValueBytes(hit))) {
+      return false;
+    }
+    answer = hit;
+    ageNanos = fresh.getAgeNanos();
+    return true;
+  }
+
   boolean needsRead() {
     return answer == null && error == null;
   }

@@ -2,6 +2,7 @@ package dev.fencecache.gateway.command;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.FreshnessUnprovenException;
@@ -13,6 +14,7 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,12 +32,14 @@ public final class ReadCommand extends Command {
   private static final int COMMAND_OVERHEAD_BYTES = 256;
 
   private static final int MAX_ATTEMPT_COUNT = 8;
+  private static final int KEYS_PER_NEAR_LOOKUP = 16;
   private static final KeyRead[] NO_READS = {};
 
   private final CommandQueue queue;
   private final ReadParameters parameters;
   private final long maxValueBytes;
   private final long keyBytes;
+  private List<Key> keys;
   private KeyRead[] reads;
   private Consumer<ReadCommand> replyWriter;
   private ReadRequirement requirement = ReadRequirement.DEFAULT;
@@ -49,6 +53,9 @@ public final class ReadCommand extends Command {
   // Whether each answer met the session floor at a time when every earlier reply had been written.
   // Later rises of that floor come from overlapping calls and need no new read.
   private boolean ordered;
+  // Whether the near cache has just answered every key, and the reply is the next thing written.
+  private boolean justChecked;
+  private int lookupIndex;
 
   /**
    * Creates a read. With no keys, it only waits for the connection's opening probe.
@@ -63,6 +70,7 @@ public final class ReadCommand extends Command {
       Consumer<ReadCommand> replyWriter) {
     Limits.checkRange("read_key_count", keys.size(), 0, Limits.MAX_READ_KEY_COUNT);
     this.queue = queue;
+    this.keys = keys;
     this.parameters = parameters;
     this.maxValueBytes = maxValueBytes;
     this.replyWriter = replyWriter;
@@ -136,7 +144,9 @@ public final class ReadCommand extends Command {
     }
     // The opening probe can survive a fork that loses the connection's later positions.
     historyChanged |= queue.getFloor().hasLostPosition();
-    if (failure == null && (historyChanged || !recheckAnswers())) {
+    boolean checked = justChecked;
+    justChecked = false;
+    if (failure == null && (historyChanged || !(checked || recheckAnswers()))) {
       retryRead();
       return false;
     }
@@ -261,6 +271,11 @@ public final class ReadCommand extends Command {
   private void readKeys(ReadRequirement newRequirement) {
     requirement = newRequirement;
     ordered = isNextToReply() && (composite == null || composite.isNextElement(this));
+    // A repeat has few keys without a result.
+    if (attemptCount == 0 && !parameters.primaryOnly()) {
+      justChecked =
+          readNearCache() == reads.length && ordered && composite == null && queue.isWritable();
+    }
     for (KeyRead read : reads) {
       if (failure == null && read.needsRead()) {
         pendingStepCount++;
@@ -268,6 +283,26 @@ public final class ReadCommand extends Command {
       }
     }
     completeStep();
+  }
+
+  /** Answers the keys that the near cache has, several per lookup, and returns their count. */
+  private int readNearCache() {
+    Predicate<FreshAnswer> consumer =
+        fresh -> {
+          boolean taken = reads[lookupIndex].tryTakeAnswer(fresh);
+          lookupIndex += taken ? 1 : 0;
+          return taken;
+        };
+    int hitCount = 0;
+    for (lookupIndex = 0; lookupIndex < reads.length && failure == null; ) {
+      int endIndex = Math.min(reads.length, lookupIndex + KEYS_PER_NEAR_LOOKUP);
+      hitCount +=
+          queue
+              .getClient()
+              .readNearCache(keys.subList(lookupIndex, endIndex), requirement, consumer);
+      lookupIndex += lookupIndex < endIndex ? 1 : 0;
+    }
+    return hitCount;
   }
 
   /** Discards the answers that are no longer acceptable; returns whether each key has a result. */
@@ -326,6 +361,7 @@ public final class ReadCommand extends Command {
    * hedge, keeps this command reachable for seconds.
    */
   private void releaseRequest() {
+    keys = List.of();
     reads = NO_READS;
     replyWriter = command -> {};
     composite = null;

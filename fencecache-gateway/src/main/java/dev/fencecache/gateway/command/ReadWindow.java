@@ -3,6 +3,7 @@ package dev.fencecache.gateway.command;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /**
  * Paces one connection's reads by the bytes that their answers are expected to have. All
@@ -32,15 +33,23 @@ public final class ReadWindow {
     void send(int expectedBytes);
   }
 
-  /** The connections that have reads in flight, and their bytes beyond the guarantees. */
+  /**
+   * The connections that have reads in flight, and their bytes beyond the guarantees, on one event
+   * loop. The loops get equal shares of the gateway's limits.
+   */
   public static final class Total {
+    private final IntSupplier loopCount;
     private final LinkedHashSet<CommandQueue> blockedQueues = new LinkedHashSet<>();
     private long inFlightBytes;
     private int activeConnectionCount;
     private boolean resuming;
 
+    public Total(IntSupplier loopCount) {
+      this.loopCount = loopCount;
+    }
+
     private boolean hasCapacity() {
-      return inFlightBytes < MAX_GATEWAY_BYTES;
+      return inFlightBytes * loopCount.getAsInt() < MAX_GATEWAY_BYTES;
     }
 
     private void resumeBlockedQueues() {
@@ -58,11 +67,11 @@ public final class ReadWindow {
     }
   }
 
-  private final Total total;
   private final CommandQueue queue;
   private final ArrayDeque<PacedRead> unsentReads = new ArrayDeque<>();
   // The first read goes alone, since nothing is known about the size of the values.
   private int maxInFlightBytes = GUARANTEED_BYTES;
+  private Total total;
   private int inFlightBytes;
   private int inFlightCount;
   private long replyCountAtPromotion = -1;
@@ -90,7 +99,8 @@ public final class ReadWindow {
     PacedRead read = unsentReads.peekFirst();
     if (read == null
         || inFlightBytes >= maxInFlightBytes
-        || (long) inFlightCount * total.activeConnectionCount >= MAX_GATEWAY_READ_COUNT
+        || (long) inFlightCount * total.activeConnectionCount * total.loopCount.getAsInt()
+            >= MAX_GATEWAY_READ_COUNT
         || (queue.exceedsByteLimit() && !read.isNextToReply())) {
       return false;
     }
@@ -109,6 +119,12 @@ public final class ReadWindow {
     expectedReadBytes = Math.max(MIN_READ_BYTES, Math.max(valueBytes, expectedReadBytes / 4 * 3));
     maxInFlightBytes = MAX_CONNECTION_BYTES;
     total.resumeBlockedQueues();
+  }
+
+  /** Requires that no read is in flight. */
+  void switchTotal(Total newTotal) {
+    discardUnsentReads();
+    total = newTotal;
   }
 
   void discardUnsentReads() {

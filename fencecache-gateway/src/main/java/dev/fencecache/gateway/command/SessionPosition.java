@@ -34,15 +34,31 @@ public final class SessionPosition {
     state = new AtomicReference<>(new State(lineageSource.get(), 0, 0));
   }
 
-  /** Records a position, unless the current history lacks it. */
-  public void observePosition(LogPosition observed) {
-    State current;
-    do {
-      current = adoptLineage();
-    } while (observed.position() > current.highestPosition()
-        && current.lineage().containsPosition(observed)
-        && !state.compareAndSet(
-            current, new State(current.lineage(), observed.position(), current.lossCount())));
+  /** Records a position and returns true, unless the current history lacks it. */
+  public boolean observePosition(LogPosition observed) {
+    while (true) {
+      State current = adoptLineage();
+      if (!current.lineage().containsPosition(observed)) {
+        return false;
+      }
+      if (observed.position() <= current.highestPosition()
+          || state.compareAndSet(
+              current, new State(current.lineage(), observed.position(), current.lossCount()))) {
+        return true;
+      }
+    }
+  }
+
+  /**
+   * Records a position before a reply reveals it. If another thread has meanwhile entered a history
+   * that lacks it, that counts as a loss.
+   */
+  void observeReply(LogPosition observed) {
+    if (!observePosition(observed)) {
+      state.updateAndGet(
+          current ->
+              new State(current.lineage(), current.highestPosition(), current.lossCount() + 1));
+    }
   }
 
   long getLossCount() {

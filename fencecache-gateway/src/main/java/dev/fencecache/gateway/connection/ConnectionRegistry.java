@@ -1,63 +1,49 @@
 package dev.fencecache.gateway.connection;
 
-import dev.fencecache.core.metrics.Counter;
-import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.gateway.command.ClusterClient;
 import dev.fencecache.gateway.command.ReadWindow;
+import io.netty.channel.EventLoop;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** A gateway's open connections, and the limits that they share. Confined to the event loop. */
+/**
+ * The open connections of one event loop. Every connection opens on the gateway's first loop, and
+ * can move once it has authenticated. Confined to its loop, except where a method says otherwise.
+ */
 public final class ConnectionRegistry {
-
+  private final ConnectionTotals totals;
   private final ClusterClient client;
-
-  private final ConnectionLimits limits;
-  private final Metrics metrics;
+  private final EventLoop eventLoop;
   private final Set<GatewayConnection> connections = new LinkedHashSet<>();
   // Oldest first. A connection that has authenticated is removed when tryAccept reaches it.
   private final SequencedSet<GatewayConnection> evictionCandidates = new LinkedHashSet<>();
-  private final ReadWindow.Total readTotal = new ReadWindow.Total();
+  private final ReadWindow.Total readTotal;
   private final YieldQueue yieldQueue = new YieldQueue();
-  private final Counter requestCounter;
-  private final Counter acceptedCounter;
-  private long bufferedBytes;
-  private @Nullable Runnable drainListener;
+  private final Queue<ConnectionRegistry> moveTargets = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger activeConnectionCount = new AtomicInteger();
+  private final AtomicBoolean evictionScheduled = new AtomicBoolean();
+  private final AtomicLong bufferedBytes = new AtomicLong();
+  private final AtomicInteger sampleNumber = new AtomicInteger();
 
-  public ConnectionRegistry(ClusterClient client, ConnectionLimits limits, Metrics metrics) {
+  ConnectionRegistry(ConnectionTotals totals, ClusterClient client, EventLoop eventLoop) {
+    this.totals = totals;
     this.client = client;
-
-    this.limits = limits;
-    this.metrics = metrics;
-    requestCounter = metrics.getCounter("gateway_requests_total");
-    acceptedCounter = metrics.getCounter("gateway_accepted_connections_total");
-    metrics.registerGauge("gateway_connections", connections::size);
-    metrics.registerGauge("gateway_buffered_bytes", () -> (double) bufferedBytes);
+    this.eventLoop = eventLoop;
+    readTotal = new ReadWindow.Total(totals::getActiveLoopCount);
   }
 
-  public ConnectionLimits getLimits() {
-    return limits;
-  }
-
-  public Metrics getMetrics() {
-    return metrics;
-  }
-
-  public int getConnectionCount() {
-    return connections.size();
-  }
-
-  public long getAcceptedCount() {
-    return acceptedCounter.getCount();
-  }
-
-  public long getRequestCount() {
-    return requestCounter.getCount();
+  public ConnectionTotals getTotals() {
+    return totals;
   }
 
   /**
@@ -67,7 +53,8 @@ public final class ConnectionRegistry {
    * @param atDescriptorLimit whether the new connection has taken the last file descriptor
    */
   public boolean tryAccept(boolean atDescriptorLimit) {
-    if (!atDescriptorLimit && connections.size() < limits.maxConnectionCount()) {
+    if (!atDescriptorLimit
+        && totals.getConnectionCount() < totals.getLimits().maxConnectionCount()) {
       return true;
     }
     while (!evictionCandidates.isEmpty()) {
@@ -77,32 +64,25 @@ public final class ConnectionRegistry {
         return true;
       }
     }
-    countDisconnect("connection_limit");
+    totals.countDisconnect("connection_limit");
     return false;
-  }
-
-  public boolean isDraining() {
-    return drainListener != null;
   }
 
   /** Closes each connection that has stalled for the timeout, as sampled by successive calls. */
   public void closeStalledConnections(long nowNanos) {
     for (GatewayConnection connection : List.copyOf(connections)) {
-      if (connection.measureStallNanos(nowNanos) >= limits.stallTimeout().toNanos()) {
+      if (connection.measureStallNanos(nowNanos) >= totals.getLimits().stallTimeout().toNanos()) {
         connection.abort("stalled");
       }
     }
   }
 
-  /** Closes each connection once its accepted requests are answered, then runs {@code listener}. */
-  public void drain(Runnable listener) {
-    drainListener = listener;
-    List.copyOf(connections).forEach(GatewayConnection::closeAfterBlock);
-    completeDrainIfEmpty();
-  }
-
   ClusterClient getClient() {
     return client;
+  }
+
+  EventLoop getEventLoop() {
+    return eventLoop;
   }
 
   ReadWindow.Total getReadTotal() {
@@ -113,37 +93,103 @@ public final class ConnectionRegistry {
     return yieldQueue;
   }
 
-  void add(GatewayConnection connection) {
-    acceptedCounter.increment();
+  /** Thread-safe. */
+  long getBufferedBytes() {
+    return bufferedBytes.get();
+  }
+
+  /** Thread-safe. */
+  void runOnEventLoop(Runnable task) {
+    if (eventLoop.inEventLoop()) {
+      task.run();
+    } else {
+      eventLoop.execute(task);
+    }
+  }
+
+  void drainConnections() {
+    List.copyOf(connections).forEach(GatewayConnection::closeAfterBlock);
+  }
+
+  void addNewConnection(GatewayConnection connection) {
+    totals.addConnection();
     connections.add(connection);
     evictionCandidates.add(connection);
   }
 
-  void remove(GatewayConnection connection) {
+  void addMovedConnection(GatewayConnection connection) {
+    totals.getMetrics().getCounter("gateway_connection_moves_total").increment();
+    connections.add(connection);
+    addBytes(connection.getReportedBytes());
+  }
+
+  void removeConnection(GatewayConnection connection) {
     if (connections.remove(connection)) {
       evictionCandidates.remove(connection);
-      bufferedBytes -= connection.getReportedBytes();
-      completeDrainIfEmpty();
+      addBytes(-connection.getReportedBytes());
     }
   }
 
   /** Records a connection's activity. Above the limit, closes those that buffer the most. */
   void recordActivity(long requestCount, long byteDifference) {
-    requestCounter.add(requestCount);
-    bufferedBytes += byteDifference;
-    while (bufferedBytes > limits.maxBufferedBytes()) {
-      Collections.max(connections, Comparator.comparingLong(GatewayConnection::getReportedBytes))
-          .abort("buffer_limit");
+    totals.addRequests(requestCount);
+    if (byteDifference != 0) {
+      addBytes(byteDifference);
+      enforceBufferLimit();
     }
   }
 
-  void countDisconnect(String reason) {
-    metrics.getCounter("gateway_disconnects_total", "reason", reason).increment();
+  /**
+   * Counts a connection as active in the current sample, unless that is {@code lastSampleNumber},
+   * and returns the sample's number.
+   */
+  int markConnectionActive(int lastSampleNumber) {
+    int number = sampleNumber.get();
+    if (number != lastSampleNumber) {
+      activeConnectionCount.incrementAndGet();
+    }
+    return number;
   }
 
-  private void completeDrainIfEmpty() {
-    if (drainListener != null && connections.isEmpty()) {
-      drainListener.run();
+  /** Ends the sample and its moves, and returns its count of active connections. Thread-safe. */
+  int takeActiveConnectionCount() {
+    moveTargets.clear();
+    sampleNumber.incrementAndGet();
+    return activeConnectionCount.getAndSet(0);
+  }
+
+  /** Makes the next active connection move to {@code target}. Thread-safe. */
+  void requestMove(ConnectionRegistry target) {
+    moveTargets.add(target);
+  }
+
+  @Nullable ConnectionRegistry takeMoveTarget() {
+    return moveTargets.poll();
+  }
+
+  private void addBytes(long difference) {
+    bufferedBytes.addAndGet(difference);
+    totals.addBytes(difference);
+  }
+
+  private void enforceBufferLimit() {
+    ConnectionRegistry largest;
+    while (equals(largest = totals.findLoopOverLimit(this)) && !connections.isEmpty()) {
+      Collections.max(connections, Comparator.comparingLong(GatewayConnection::getReportedBytes))
+          .abort("buffer_limit");
+    }
+    if (largest != null && !equals(largest)) {
+      largest.scheduleEviction();
+    }
+  }
+
+  private void scheduleEviction() {
+    if (evictionScheduled.compareAndSet(false, true)) {
+      eventLoop.execute(
+          () -> {
+            evictionScheduled.set(false);
+            enforceBufferLimit();
+          });
     }
   }
 }

@@ -1,27 +1,30 @@
 package dev.fencecache.gateway.connection;
 
 import dev.fencecache.gateway.command.CommandQueue;
+import dev.fencecache.transport.TlsRecordCodec;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * What RESP and HTTP connections share: the command queue, flow control, buffer accounting and
  * closing. A reply is encoded only while the socket accepts data, so that its last freshness check
- * is recent. Confined to the event loop.
+ * is recent. Confined to the channel's event loop, which can change while no command is in
+ * progress.
  *
  * <p>States: {@code OPEN} parses requests. {@code FINISHING} answers those already parsed. {@code
  * LINGERING} has sent everything and discards input, because closing a socket with unread input
@@ -33,6 +36,9 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   private static final Logger LOGGER = LoggerFactory.getLogger(GatewayConnection.class);
   private static final long LINGER_MILLIS = 1000;
 
+  /** A connection that lasts for only a few requests would not repay its move. */
+  private static final int MIN_REPLY_COUNT_TO_MOVE = 8;
+
   /** Larger replies are encoded only in {@link #serveRequests}, which enforces the buffer limit. */
   private static final int MAX_EAGER_REPLY_BYTES = 64 * 1024;
 
@@ -43,9 +49,13 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
     CLOSED
   }
 
-  protected final ConnectionRegistry registry;
   protected final Channel channel;
   protected final CommandQueue queue;
+  private ConnectionRegistry registry;
+  // While this is set, no request is parsed, so that the queue empties.
+  private @Nullable ConnectionRegistry moveTarget;
+  private boolean moving;
+  private int sampleNumber = -1;
   private State state = State.OPEN;
   private boolean inputEnded;
   private boolean closesAfterBlock;
@@ -101,7 +111,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
         .config()
         .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
         .maxMessagesPerRead(1);
-    registry.add(this);
+    registry.addNewConnection(this);
   }
 
   @Override
@@ -174,7 +184,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   }
 
   protected final void closeAfterProtocolError() {
-    registry.countDisconnect("protocol_error");
+    registry.getTotals().countDisconnect("protocol_error");
     closeAfterReplies();
   }
 
@@ -190,7 +200,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   /** Closes the connection at once, and counts {@code reason}. */
   final void abort(String reason) {
     if (state != State.CLOSED) {
-      registry.countDisconnect(reason);
+      registry.getTotals().countDisconnect(reason);
       releaseResources();
       // Closing from the first handler skips the TLS shutdown, which would wait for the peer.
       channel.pipeline().firstContext().close();
@@ -223,13 +233,20 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   }
 
   private void serveRequests() {
-    if (state == State.LINGERING || state == State.CLOSED) {
+    // A task can remain on the loop that the connection has left.
+    if (!channel.eventLoop().inEventLoop()
+        || moving
+        || state == State.LINGERING
+        || state == State.CLOSED) {
       return;
     }
     runPending = true;
     serving = true;
     try {
       queue.advance();
+      if (moveTarget != null && queue.isEmpty() && tryStartMove(moveTarget)) {
+        return;
+      }
       boolean needsInput = consumeInput();
       if (needsInput && inputEnded) {
         handleInputEnd();
@@ -249,6 +266,8 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
       reportActivity();
       if (state == State.FINISHING && queue.isEmpty()) {
         endOutput();
+      } else {
+        requestMoveIfNeeded();
       }
     } catch (RuntimeException e) {
       handleException(e);
@@ -262,7 +281,11 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   private boolean consumeInput() {
     closeIfBlockEnded();
     int totalCount = 0;
-    while (state == State.OPEN && !yielded && canQueueRequest() && isWritable()) {
+    while (state == State.OPEN
+        && !yielded
+        && moveTarget == null
+        && canQueueRequest()
+        && isWritable()) {
       if (totalCount >= registry.getYieldQueue().getRunLimit()) {
         yieldEventLoop();
         return false;
@@ -276,6 +299,68 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
       closeIfBlockEnded();
     }
     return false;
+  }
+
+  private void requestMoveIfNeeded() {
+    if (state == State.OPEN
+        && moveTarget == null
+        && queue.getReplyCount() >= MIN_REPLY_COUNT_TO_MOVE
+        && isAuthenticated()) {
+      sampleNumber = registry.markConnectionActive(sampleNumber);
+      moveTarget = registry.takeMoveTarget();
+      if (moveTarget != null) {
+        channel.eventLoop().execute(this::serveRequests);
+      }
+    }
+  }
+
+  /** Starts to leave the event loop, or gives up the move if something else holds it there. */
+  private boolean tryStartMove(ConnectionRegistry target) {
+    moveTarget = null;
+    writeBufferedOutput();
+    channel.flush();
+    if (state != State.OPEN
+        || inputEnded
+        || awaitingDrain
+        || !channel.isActive()
+        || countUnsentBytes() > 0) {
+      return false;
+    }
+    moving = true;
+    channel.config().setAutoRead(false);
+    channel.deregister().addListener(_ -> leaveEventLoop(target));
+    return true;
+  }
+
+  private void leaveEventLoop(ConnectionRegistry target) {
+    if (state == State.CLOSED || !channel.isOpen()) {
+      releaseResources();
+      return;
+    }
+    registry.getYieldQueue().removeConnection(this);
+    yielded = false;
+    registry.removeConnection(this);
+    registry = target;
+    queue.switchEventLoop(target.getClient(), target.getReadTotal());
+    // A listener that is added before the registration runs ahead of the channel's next event.
+    target
+        .getEventLoop()
+        .register(
+            new DefaultChannelPromise(channel, target.getEventLoop())
+                .addListener(_ -> enterEventLoop()));
+  }
+
+  private void enterEventLoop() {
+    if (!channel.isOpen()) {
+      releaseResources();
+      return;
+    }
+    moving = false;
+    runPending = false;
+    HalfClosure.configureChannel(channel);
+    registry.addMovedConnection(this);
+    closesAfterBlock |= registry.getTotals().isDraining();
+    serveRequests();
   }
 
   private void closeIfBlockEnded() {
@@ -334,10 +419,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   }
 
   private void shutDownOutput() {
-    SslHandler tls = channel.pipeline().get(SslHandler.class);
-    if (tls != null) {
-      tls.closeOutbound();
-    }
+    TlsRecordCodec.closeOutbound(channel.pipeline());
     if (!inputEnded && channel instanceof DuplexChannel socket) {
       socket.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
       socket.shutdownOutput();
@@ -357,10 +439,14 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   }
 
   private void releaseResources() {
+    if (state == State.CLOSED) {
+      return;
+    }
     state = State.CLOSED;
     queue.clear();
     releaseInput();
     writeBufferedOutput();
-    registry.remove(this);
+    registry.removeConnection(this);
+    registry.getTotals().removeConnection();
   }
 }

@@ -41,6 +41,10 @@ final class YieldQueue {
     scheduleTask(connection);
   }
 
+  void removeConnection(GatewayConnection connection) {
+    connections.remove(connection);
+  }
+
   private void scheduleTask(GatewayConnection connection) {
     if (!taskScheduled) {
       taskScheduled = true;

@@ -14,8 +14,6 @@ import dev.fencecache.gateway.command.CommitRequest;
 import dev.fencecache.gateway.command.ErrorReply;
 import dev.fencecache.gateway.command.PermitCommand;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -46,7 +44,7 @@ final class CommitRoutes {
     this.acceptsPlainWrites = acceptsPlainWrites;
   }
 
-  Command routeDraw(QueryStringDecoder uri, Consumer<FullHttpResponse> responder) {
+  Command routeDraw(QueryStringDecoder uri, Consumer<HttpReply> responder) {
     int count = 1;
     for (Map.Entry<String, List<String>> parameter : uri.parameters().entrySet()) {
       if (!parameter.getKey().equals("count")) {
@@ -60,7 +58,7 @@ final class CommitRoutes {
 
   /** Routes a {@code PUT}, or a {@code DELETE} if {@code value} is null. */
   Command routeWrite(
-      Key key, byte @Nullable [] value, HttpHeaders headers, Consumer<FullHttpResponse> responder) {
+      Key key, byte @Nullable [] value, HttpHeaders headers, Consumer<HttpReply> responder) {
     var write = new Write(key, value, Preconditions.parseExpectedVersion(headers));
     CommitRequest request = createRequest(List.of(write), headers);
     if (!acceptsPlainWrites && !request.isSafeToResend()) {
@@ -70,7 +68,7 @@ final class CommitRoutes {
     return createCommand(request, receipt -> createWriteResponse(write, receipt), responder);
   }
 
-  Command routeTransaction(byte[] body, HttpHeaders headers, Consumer<FullHttpResponse> responder) {
+  Command routeTransaction(byte[] body, HttpHeaders headers, Consumer<HttpReply> responder) {
     if (Preconditions.parseExpectedVersion(headers) != Write.ANY_VERSION) {
       throw new IllegalArgumentException(
           "a transaction takes \"if_version\" in each write instead of If-Match or If-None-Match");
@@ -82,9 +80,9 @@ final class CommitRoutes {
     return createCommand(
         request,
         receipt ->
-            HttpResponses.create(
+            new HttpReply(
                 HttpResponseStatus.OK,
-                HttpHeaderValues.APPLICATION_JSON,
+                HttpResponses.JSON_TYPE,
                 JsonBodies.formatVersions(receipt.versions())),
         responder);
   }
@@ -103,9 +101,7 @@ final class CommitRoutes {
   }
 
   private Command createCommand(
-      CommitRequest request,
-      Function<Receipt, FullHttpResponse> encoder,
-      Consumer<FullHttpResponse> responder) {
+      CommitRequest request, Function<Receipt, HttpReply> encoder, Consumer<HttpReply> responder) {
     return new CommitCommand(
         queue,
         request,
@@ -119,23 +115,23 @@ final class CommitRoutes {
   }
 
   /** No line end follows the last permit, so that the body of a single one is a header value. */
-  private static FullHttpResponse createPermitResponse(PermitCommand draw) {
+  private static HttpReply createPermitResponse(PermitCommand draw) {
     ErrorReply error = draw.getError();
     return error == null
-        ? HttpResponses.create(
+        ? new HttpReply(
             HttpResponseStatus.OK,
-            HttpHeaderValues.TEXT_PLAIN,
+            "text/plain",
             Unpooled.copiedBuffer(String.join("\n", draw.formatPermits()), US_ASCII))
         : HttpResponses.createError(error);
   }
 
-  private static FullHttpResponse createWriteResponse(Write write, Receipt receipt) {
-    FullHttpResponse response = HttpResponses.createEmpty(HttpResponseStatus.NO_CONTENT);
+  private static HttpReply createWriteResponse(Write write, Receipt receipt) {
+    HttpReply response = HttpResponses.createEmpty(HttpResponseStatus.NO_CONTENT);
     long version = receipt.versions()[0];
-    response.headers().set(HttpResponses.VERSION_HEADER, version);
+    response.addHeader(HttpResponses.VERSION_HEADER, version);
     // An ETag lets a cache store the request's body, and PostgreSQL can store other bytes.
     if (write.value() != null && receipt.exact()) {
-      response.headers().set("ETag", Preconditions.formatEntityTag(version));
+      response.addHeader("ETag", Preconditions.formatEntityTag(version));
     }
     return response;
   }

@@ -1,5 +1,7 @@
 package dev.fencecache.gateway.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.gateway.command.Arguments;
 import dev.fencecache.transport.AccessPolicy;
@@ -8,14 +10,16 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.security.MessageDigest;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides who may use the HTTP listener: holders of a bearer credential, and no web page. Browsers
  * attach no bearer credential by themselves, but a page can reach an anonymous loopback listener,
- * directly or by pointing its own host name at it (DNS rebinding).
+ * directly or by pointing its own host name at it (DNS rebinding). Each connection has its own.
  */
 public final class HttpAuthorizer {
   private static final String BEARER_PREFIX = "Bearer ";
@@ -25,6 +29,8 @@ public final class HttpAuthorizer {
 
   private final AccessPolicy policy;
   private final boolean checksHost;
+  private byte @Nullable [] lastCredential;
+  private Set<Permission> lastPermissions = Set.of();
 
   /** {@code checksHost} is false for a Unix socket, which no web page can reach. */
   public HttpAuthorizer(AccessPolicy policy, boolean checksHost) {
@@ -41,7 +47,7 @@ public final class HttpAuthorizer {
       throw forbid("requests from web pages are refused (Origin or Sec-Fetch-Site is set)");
     }
     String credential = findCredential(headers);
-    Set<Permission> permissions = policy.findPermissions(credential);
+    Set<Permission> permissions = findPermissions(credential);
     if (!permissions.contains(Permission.READ)) {
       throw new HttpError(
           HttpResponseStatus.UNAUTHORIZED,
@@ -49,15 +55,31 @@ public final class HttpAuthorizer {
           "Authorization must be 'Bearer' and a read or commit credential",
           Map.of("WWW-Authenticate", "Bearer"));
     }
-    String host = String.join(",", headers.getAll(HttpHeaderNames.HOST));
-    if (checksHost
-        && credential.equals(AccessPolicy.ANONYMOUS)
-        && !LOOPBACK_HOST.matcher(host).matches()) {
-      throw forbid(
-          "Host=" + Arguments.quoteText(host) + " is not loopback, so a credential is required");
+    if (checksHost && credential.equals(AccessPolicy.ANONYMOUS)) {
+      checkHost(String.join(",", headers.getAll(HttpHeaderNames.HOST)));
     }
     if (!permissions.contains(Permission.COMMIT) && needsCommitPermission(request)) {
       throw forbid("a write or a draw of permits needs the commit credential");
+    }
+  }
+
+  /**
+   * A proxy sends several callers' requests on one connection, so the comparison takes constant
+   * time.
+   */
+  private Set<Permission> findPermissions(String credential) {
+    byte[] presented = credential.getBytes(UTF_8);
+    if (!MessageDigest.isEqual(presented, lastCredential)) {
+      lastPermissions = policy.findPermissions(credential);
+      lastCredential = presented;
+    }
+    return lastPermissions;
+  }
+
+  private static void checkHost(String host) {
+    if (!LOOPBACK_HOST.matcher(host).matches()) {
+      throw forbid(
+          "Host=" + Arguments.quoteText(host) + " is not loopback, so a credential is required");
     }
   }
 

@@ -2,6 +2,7 @@ package dev.fencecache.gateway.http;
 
 import static dev.fencecache.gateway.http.MeasuredRequestDecoder.MAX_HEADER_BYTES;
 import static dev.fencecache.gateway.http.MeasuredRequestDecoder.MAX_REQUEST_LINE_BYTES;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
 import dev.fencecache.core.data.Limits;
@@ -10,6 +11,7 @@ import dev.fencecache.gateway.command.Command;
 import dev.fencecache.gateway.command.ErrorKind;
 import dev.fencecache.gateway.connection.ConnectionRegistry;
 import dev.fencecache.gateway.connection.GatewayConnection;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -17,24 +19,20 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.TooLongFrameException;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +55,8 @@ public final class HttpConnection extends GatewayConnection {
   private final MeasuredRequestDecoder decoder = new MeasuredRequestDecoder();
   private final HttpAuthorizer authorizer;
   private final HttpRouter router;
-  private final Queue<HttpObject> input = new ArrayDeque<>();
+  private final RepeatedHeaders repeatedHeaders = new RepeatedHeaders();
+  private final Deque<HttpObject> input = new ArrayDeque<>();
   private long inputBytes;
   private boolean authenticated;
   private @Nullable HttpRequest currentRequest;
@@ -70,7 +69,12 @@ public final class HttpConnection extends GatewayConnection {
       boolean acceptsPlainWrites) {
     super(registry, channel);
     this.authorizer = authorizer;
-    router = new HttpRouter(queue, registry.getLimits().getMaxReplyBytes(), acceptsPlainWrites);
+    router =
+        new HttpRouter(
+            queue,
+            channel::alloc,
+            registry.getTotals().getLimits().getMaxReplyBytes(),
+            acceptsPlainWrites);
   }
 
   public static void initializeChannel(
@@ -81,17 +85,34 @@ public final class HttpConnection extends GatewayConnection {
     var connection = new HttpConnection(registry, channel, authorizer, acceptsPlainWrites);
     channel
         .pipeline()
-        .addLast(
-            new HttpResponseEncoder(),
-            connection,
-            connection.decoder,
-            connection.new DecodedObjectHandler());
+        .addLast(connection, connection.decoder, connection.new DecodedObjectHandler());
   }
 
   @Override
   protected void bufferInput(Object message) {
-    channel.pipeline().context(this).fireChannelRead(message);
+    var bytes = (ByteBuf) message;
+    byte[] candidate =
+        input.isEmpty() && currentRequest == null && decoder.isIdle()
+            ? RepeatedHeaders.copyCandidate(bytes)
+            : null;
+    HttpRequest repeated = candidate == null ? null : repeatedHeaders.matchRequest(candidate);
+    if (repeated != null) {
+      bytes.release();
+      addObject(repeated);
+      addObject(LastHttpContent.EMPTY_LAST_CONTENT);
+      return;
+    }
+    channel.pipeline().context(this).fireChannelRead(bytes);
     decodeNextObject();
+    if (candidate != null
+        && decoder.isIdle()
+        && input.size() == 2
+        && input.getFirst() instanceof HttpRequest request
+        && request.decoderResult().isSuccess()
+        && input.getLast().equals(LastHttpContent.EMPTY_LAST_CONTENT)
+        && !HttpUtil.isTransferEncodingChunked(request)) {
+      repeatedHeaders.recordRequest(candidate, request);
+    }
   }
 
   @Override
@@ -167,6 +188,11 @@ public final class HttpConnection extends GatewayConnection {
     return authenticated;
   }
 
+  private void addObject(HttpObject object) {
+    input.add(object);
+    inputBytes += countBytes(object);
+  }
+
   /** Decodes until {@code input} has an object or the decoder needs more bytes. */
   private void decodeNextObject() {
     int previousByteCount = 0;
@@ -198,9 +224,7 @@ public final class HttpConnection extends GatewayConnection {
           Command.ofReply(
               0,
               () ->
-                  writeMessage(
-                      new DefaultFullHttpResponse(
-                          HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE))));
+                  writeMessage(Unpooled.copiedBuffer("HTTP/1.1 100 Continue\r\n\r\n", US_ASCII))));
     }
   }
 
@@ -217,7 +241,7 @@ public final class HttpConnection extends GatewayConnection {
   private void enqueueRequest(HttpRequest request, byte[] body) {
     boolean keepAlive = HttpUtil.isKeepAlive(request);
     boolean omitBody = request.method().equals(HttpMethod.HEAD);
-    Consumer<FullHttpResponse> responder = response -> writeResponse(response, omitBody, keepAlive);
+    Consumer<HttpReply> responder = response -> writeResponse(response, omitBody, keepAlive);
     try {
       queue.add(router.routeRequest(request, body, responder));
     } catch (HttpError error) {
@@ -228,16 +252,10 @@ public final class HttpConnection extends GatewayConnection {
     }
   }
 
-  private void writeResponse(FullHttpResponse response, boolean omitBody, boolean keepAlive) {
+  private void writeResponse(HttpReply response, boolean omitBody, boolean keepAlive) {
     response
-        .headers()
-        .set(
-            "Connection",
-            keepAlive && isOpen() ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
-    if (omitBody) {
-      response.content().skipBytes(response.content().readableBytes());
-    }
-    writeMessage(response);
+        .addHeader("Connection", keepAlive && isOpen() ? "keep-alive" : "close")
+        .encode(channel.alloc(), omitBody, this::writeMessage);
   }
 
   private void clearCurrentRequest() {
@@ -298,8 +316,7 @@ public final class HttpConnection extends GatewayConnection {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       if (message instanceof HttpObject object) {
-        input.add(object);
-        inputBytes += countBytes(object);
+        addObject(object);
       } else {
         ReferenceCountUtil.release(message);
       }

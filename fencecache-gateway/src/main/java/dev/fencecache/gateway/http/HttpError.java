@@ -1,6 +1,5 @@
 package dev.fencecache.gateway.http;
 
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Map;
 
@@ -21,9 +20,9 @@ final class HttpError extends RuntimeException {
     this.headers = headers;
   }
 
-  FullHttpResponse toResponse() {
-    FullHttpResponse response = HttpResponses.createError(status, code, getMessage());
-    headers.forEach(response.headers()::set);
+  HttpReply toResponse() {
+    HttpReply response = HttpResponses.createError(status, code, getMessage());
+    headers.forEach(response::addHeader);
     return response;
   }
 }

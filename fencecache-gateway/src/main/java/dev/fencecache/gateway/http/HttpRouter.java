@@ -10,8 +10,7 @@ import dev.fencecache.gateway.command.CommandQueue;
 import dev.fencecache.gateway.command.ErrorKind;
 import dev.fencecache.gateway.command.ReadCommand;
 import dev.fencecache.gateway.command.ReadParameters;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -20,6 +19,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Translates one connection's authorized HTTP requests into commands. */
@@ -31,11 +31,17 @@ final class HttpRouter {
       List.of(BATCH_PATH, SYNC_PATH, CommitRoutes.PERMITS_PATH, CommitRoutes.COMMIT_PATH);
 
   private final CommandQueue queue;
+  private final Supplier<ByteBufAllocator> allocatorSource;
   private final long maxReplyBytes;
   private final CommitRoutes commitRoutes;
 
-  HttpRouter(CommandQueue queue, long maxReplyBytes, boolean acceptsPlainWrites) {
+  HttpRouter(
+      CommandQueue queue,
+      Supplier<ByteBufAllocator> allocatorSource,
+      long maxReplyBytes,
+      boolean acceptsPlainWrites) {
     this.queue = queue;
+    this.allocatorSource = allocatorSource;
     this.maxReplyBytes = maxReplyBytes;
     this.commitRoutes = new CommitRoutes(queue, acceptsPlainWrites);
   }
@@ -49,7 +55,7 @@ final class HttpRouter {
    * Returns the command that passes the request's response to {@code responder}, or throws {@link
    * HttpError}.
    */
-  Command routeRequest(HttpRequest request, byte[] body, Consumer<FullHttpResponse> responder) {
+  Command routeRequest(HttpRequest request, byte[] body, Consumer<HttpReply> responder) {
     try {
       // ISO-8859-1 maps each percent-encoded byte to one character, so binary keys survive.
       var uri = new QueryStringDecoder(request.uri(), ISO_8859_1);
@@ -98,10 +104,7 @@ final class HttpRouter {
   }
 
   private Command routeRowRequest(
-      HttpRequest request,
-      QueryStringDecoder uri,
-      byte[] body,
-      Consumer<FullHttpResponse> responder) {
+      HttpRequest request, QueryStringDecoder uri, byte[] body, Consumer<HttpReply> responder) {
     Key key = Key.wrap(uri.path().substring(KEY_PATH_PREFIX.length()).getBytes(ISO_8859_1));
     return switch (request.method().name()) {
       case "GET", "HEAD" -> {
@@ -143,14 +146,14 @@ final class HttpRouter {
         maxStalenessNanos, primaryOnly, request.headers().get(HttpResponses.TOKEN_HEADER));
   }
 
-  private FullHttpResponse createRowResponse(ReadCommand read, HttpHeaders requestHeaders) {
+  private HttpReply createRowResponse(ReadCommand read, HttpHeaders requestHeaders) {
     FenceCacheException error = read.findFirstError();
     return error == null
         ? addToken(HttpResponses.createForRow(read.getRead(0), requestHeaders))
         : HttpResponses.createError(error);
   }
 
-  private FullHttpResponse createSyncResponse(ReadCommand read) {
+  private HttpReply createSyncResponse(ReadCommand read) {
     FenceCacheException error = read.findFirstError();
     return error == null
         ? addToken(HttpResponses.createEmpty(HttpResponseStatus.NO_CONTENT))
@@ -158,7 +161,7 @@ final class HttpRouter {
   }
 
   /** Reports errors by key, unless no key has an answer. */
-  private FullHttpResponse createBatchResponse(ReadCommand read) {
+  private HttpReply createBatchResponse(ReadCommand read) {
     FenceCacheException error = read.findFirstError();
     if (error != null
         && IntStream.range(0, read.getKeyCount())
@@ -166,13 +169,13 @@ final class HttpRouter {
       return HttpResponses.createError(error);
     }
     return addToken(
-        HttpResponses.create(
+        new HttpReply(
             HttpResponseStatus.OK,
-            HttpHeaderValues.APPLICATION_JSON,
-            JsonBodies.formatResults(read)));
+            HttpResponses.JSON_TYPE,
+            BatchResults.encodeResults(read, allocatorSource.get())));
   }
 
-  private FullHttpResponse addToken(FullHttpResponse response) {
+  private HttpReply addToken(HttpReply response) {
     return HttpResponses.addToken(response, queue);
   }
 

@@ -6,14 +6,9 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import dev.fencecache.client.exception.FenceCacheException;
-import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.text.Utf8;
-import dev.fencecache.gateway.command.ErrorKind;
-import dev.fencecache.gateway.command.KeyRead;
-import dev.fencecache.gateway.command.ReadCommand;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
@@ -25,7 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The JSON bodies of batch reads, receipts and errors. */
+/** The JSON bodies of requests, receipts and errors. */
 final class JsonBodies {
   private static final JsonFactory FACTORY =
       JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
@@ -101,45 +96,11 @@ final class JsonBodies {
   }
 
   static ByteBuf formatError(String code, @Nullable String message) {
-    return formatObject(json -> writeError(json, code, message));
-  }
-
-  static ByteBuf formatResults(ReadCommand command) {
     return formatObject(
         json -> {
-          json.writeArrayFieldStart("results");
-          for (int index = 0; index < command.getKeyCount(); index++) {
-            json.writeStartObject();
-            writeResult(json, command.getRead(index));
-            json.writeEndObject();
-          }
-          json.writeEndArray();
+          json.writeStringField("error", code);
+          json.writeStringField("message", message);
         });
-  }
-
-  private static void writeResult(JsonGenerator json, KeyRead read) throws IOException {
-    json.writeStringField("key", read.getKey().toString());
-    FenceCacheException error = read.getError();
-    if (error != null) {
-      writeError(json, ErrorKind.of(error).name(), error.getMessage());
-      if (error instanceof OverloadedException overload) {
-        json.writeNumberField("retry_after_ms", overload.getRetryAfter().toMillis());
-      }
-      return;
-    }
-    byte[] value = read.getAnswer().value();
-    json.writeBooleanField("found", value != null);
-    if (value != null) {
-      json.writeBinaryField("value_base64", value);
-      json.writeNumberField("version", read.getAnswer().version());
-    }
-    json.writeNumberField("age_ms", read.getAgeMillis());
-  }
-
-  private static void writeError(JsonGenerator json, String code, @Nullable String message)
-      throws IOException {
-    json.writeStringField("error", code);
-    json.writeStringField("message", message);
   }
 
   private static ByteBuf formatObject(FieldWriter fieldWriter) {

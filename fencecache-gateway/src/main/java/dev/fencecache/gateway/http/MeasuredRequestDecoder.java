@@ -47,6 +47,11 @@ final class MeasuredRequestDecoder extends HttpRequestDecoder {
         + (incompleteRequest == null ? 0 : countHeaderBytes(incompleteRequest));
   }
 
+  /** Returns whether the decoder holds no part of a request's line or header. */
+  boolean isIdle() {
+    return incompleteRequest == null && actualReadableBytes() == 0;
+  }
+
   int getUndecodedByteCount() {
     return actualReadableBytes();
   }

@@ -5,6 +5,7 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.Arguments;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -56,6 +57,10 @@ final class Preconditions {
 
   /** Returns only the headers that {@link #evaluateRead} uses, for a pending read to retain. */
   static HttpHeaders copyReadConditions(HttpHeaders headers) {
+    if (!headers.contains(HttpHeaderNames.IF_MATCH)
+        && !headers.contains(HttpHeaderNames.IF_NONE_MATCH)) {
+      return EmptyHttpHeaders.INSTANCE;
+    }
     return new DefaultHttpHeaders()
         .add(HttpHeaderNames.IF_MATCH, headers.getAll(HttpHeaderNames.IF_MATCH))
         .add(HttpHeaderNames.IF_NONE_MATCH, headers.getAll(HttpHeaderNames.IF_NONE_MATCH));

@@ -35,7 +35,8 @@ public final class RespConnection extends GatewayConnection {
     super(registry, channel);
     writer = new RespWriter(channel.alloc(), this::writeMessage);
     dispatcher =
-        new RespDispatcher(registry, accessPolicy, mode, queue, writer, this::closeAfterReplies);
+        new RespDispatcher(
+            registry.getTotals(), accessPolicy, mode, queue, writer, this::closeAfterReplies);
   }
 
   public static void initializeChannel(

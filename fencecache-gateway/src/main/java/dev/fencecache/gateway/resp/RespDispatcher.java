@@ -10,7 +10,7 @@ import dev.fencecache.gateway.command.CompositeCommand;
 import dev.fencecache.gateway.command.ErrorReply;
 import dev.fencecache.gateway.command.PermitCommand;
 import dev.fencecache.gateway.command.ReadCommand;
-import dev.fencecache.gateway.connection.ConnectionRegistry;
+import dev.fencecache.gateway.connection.ConnectionTotals;
 import dev.fencecache.transport.AccessPolicy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Authorizes one connection's RESP commands and adds them to its queue. */
 final class RespDispatcher {
 
-  private final ConnectionRegistry registry;
+  private final ConnectionTotals totals;
   private final CommandQueue queue;
   private final RespWriter writer;
   private final Runnable quitHandler;
@@ -27,18 +27,18 @@ final class RespDispatcher {
   private @Nullable MultiBlock multiBlock;
 
   RespDispatcher(
-      ConnectionRegistry registry,
+      ConnectionTotals totals,
       AccessPolicy accessPolicy,
       RedisWriteMode mode,
       CommandQueue queue,
       RespWriter writer,
       Runnable quitHandler) {
-    this.registry = registry;
+    this.totals = totals;
     this.queue = queue;
     this.writer = writer;
     this.quitHandler = quitHandler;
-    connection = new ConnectionCommands(accessPolicy, registry.getAcceptedCount() + 1);
-    redisWrites = new RedisWriteCommands(mode, registry.getMetrics(), connection);
+    connection = new ConnectionCommands(accessPolicy, totals.getAcceptedCount() + 1);
+    redisWrites = new RedisWriteCommands(mode, totals.getMetrics(), connection);
   }
 
   boolean isAuthenticated() {
@@ -146,7 +146,7 @@ final class RespDispatcher {
       }
       case "EXEC", "DISCARD" ->
           new RespOperation.Refusal("ERR " + request.getName() + " without MULTI");
-      default -> ServerCommands.translateRequest(request, registry);
+      default -> ServerCommands.translateRequest(request, totals);
     };
   }
 
@@ -177,7 +177,7 @@ final class RespDispatcher {
               queue,
               read.keys(),
               read.parameters(),
-              registry.getLimits().getMaxReplyBytes(),
+              totals.getLimits().getMaxReplyBytes(),
               command -> writeReadReply(read, command));
       case RespOperation.Commit commit ->
           new CommitCommand(queue, commit.request(), command -> writeCommitReply(commit, command));

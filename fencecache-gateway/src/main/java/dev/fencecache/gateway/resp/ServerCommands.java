@@ -1,6 +1,6 @@
 package dev.fencecache.gateway.resp;
 
-import dev.fencecache.gateway.connection.ConnectionRegistry;
+import dev.fencecache.gateway.connection.ConnectionTotals;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Locale;
@@ -18,7 +18,7 @@ final class ServerCommands {
   private ServerCommands() {}
 
   /** Returns the request's operation, which is a refusal if the command is unknown. */
-  static RespOperation translateRequest(RespRequest request, ConnectionRegistry registry) {
+  static RespOperation translateRequest(RespRequest request, ConnectionTotals totals) {
     return switch (request.getName()) {
       case "PING" ->
           request.hasArgument()
@@ -29,7 +29,7 @@ final class ServerCommands {
           request.takeKeyword().equals("0")
               ? RespOperation.OK
               : new RespOperation.Refusal("ERR DB index is out of range");
-      case "INFO" -> RespOperation.Reply.of(writer -> writer.writeText(formatInfo(registry)));
+      case "INFO" -> RespOperation.Reply.of(writer -> writer.writeText(formatInfo(totals)));
       case "CONFIG" -> translateConfig(request);
       default -> new RespOperation.Refusal("ERR unknown command " + request.quoteName());
     };
@@ -56,7 +56,7 @@ final class ServerCommands {
         });
   }
 
-  private static String formatInfo(ConnectionRegistry registry) {
+  private static String formatInfo(ConnectionTotals totals) {
     Runtime runtime = Runtime.getRuntime();
     return """
         # Server
@@ -87,11 +87,11 @@ final class ServerCommands {
             REDIS_VERSION,
             ProcessHandle.current().pid(),
             TimeUnit.MILLISECONDS.toSeconds(ManagementFactory.getRuntimeMXBean().getUptime()),
-            registry.getConnectionCount(),
-            registry.getLimits().maxConnectionCount(),
+            totals.getConnectionCount(),
+            totals.getLimits().maxConnectionCount(),
             runtime.totalMemory() - runtime.freeMemory(),
-            registry.getAcceptedCount(),
-            registry.getRequestCount())
+            totals.getAcceptedCount(),
+            totals.getRequestCount())
         .replace("\n", "\r\n");
   }
 }

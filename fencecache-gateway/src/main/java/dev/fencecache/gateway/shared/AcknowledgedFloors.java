@@ -1,20 +1,22 @@
 package dev.fencecache.gateway.shared;
 
 import dev.fencecache.gateway.shared.GatewayMessage.KeyFloor;
-import java.util.LinkedHashMap;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The floors that every holder of a lease has acknowledged. Forgetting one only causes another
- * update. Confined to the event loop.
+ * update. Confined to the event loop, except {@link #coversState}.
  */
 final class AcknowledgedFloors {
   private static final int MAX_KEY_COUNT = 4 * GatewayMessage.MAX_KEY_FLOOR_COUNT;
 
-  // By key hash, in the order of acknowledgement.
-  private final LinkedHashMap<Long, Long> keyFloors = new LinkedHashMap<>();
+  private final Map<Long, Long> keyFloors = new ConcurrentHashMap<>();
+  private final ArrayDeque<KeyFloor> acknowledgementOrder = new ArrayDeque<>();
   private final ExpiredPosition expiredPosition = new ExpiredPosition();
-  private long baseFloor;
+  private volatile long baseFloor;
 
   long getBaseFloor() {
     return baseFloor;
@@ -28,12 +30,15 @@ final class AcknowledgedFloors {
     baseFloor = Math.max(baseFloor, newBaseFloor);
     for (KeyFloor floor : newKeyFloors) {
       if (!coversState(floor.keyHash(), floor.position())) {
-        keyFloors.putLast(floor.keyHash(), floor.position());
+        keyFloors.put(floor.keyHash(), floor.position());
+        acknowledgementOrder.add(floor);
       }
     }
-    while (keyFloors.size() > MAX_KEY_COUNT
-        || (!keyFloors.isEmpty() && keyFloors.firstEntry().getValue() <= baseFloor)) {
-      keyFloors.pollFirstEntry();
+    while (acknowledgementOrder.size() > MAX_KEY_COUNT
+        || (!acknowledgementOrder.isEmpty()
+            && acknowledgementOrder.element().position() <= baseFloor)) {
+      KeyFloor oldest = acknowledgementOrder.remove();
+      keyFloors.remove(oldest.keyHash(), oldest.position());
     }
   }
 

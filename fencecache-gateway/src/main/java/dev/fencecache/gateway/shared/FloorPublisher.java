@@ -66,6 +66,8 @@ final class FloorPublisher implements ConnectionHandler {
 
   // At or before the first base floor of every lease.
   private long commonBaseFloor;
+  // The highest position at a time without leases, which every later lease starts from.
+  private volatile long unleasedPosition = -1;
   private @Nullable Publication pendingPublication;
 
   FloorPublisher(
@@ -121,6 +123,13 @@ final class FloorPublisher implements ConnectionHandler {
     return trySettleAllKeys(position) || settled.coversState(keyHash, position);
   }
 
+  /**
+   * Returns whether the state was settled earlier in this term, as it then remains. Thread-safe.
+   */
+  boolean isSettled(long keyHash, long position) {
+    return position <= unleasedPosition || settled.coversState(keyHash, position);
+  }
+
   /** Like {@link #trySettle} for each of {@code keyHashes}, or for all keys if that is null. */
   boolean trySettleKeys(long @Nullable [] keyHashes, long position) {
     return keyHashes == null
@@ -132,6 +141,7 @@ final class FloorPublisher implements ConnectionHandler {
     highestPosition = Math.max(highestPosition, position);
     if (leases.isEmpty()) {
       commonBaseFloor = highestPosition;
+      unleasedPosition = highestPosition;
       return true;
     }
     return position <= settled.getBaseFloor();

@@ -64,6 +64,10 @@ final class FloorSubscription implements ConnectionHandler {
     return expiry.isAfter(now);
   }
 
+  ClockReading getExpiry() {
+    return expiry;
+  }
+
   void setRoster(GatewayMembership newRoster) {
     roster = newRoster;
   }

@@ -110,6 +110,10 @@ final class GatewayMembershipManager {
     return isListedAt(now.plusNanos(UNLEASED_MARGIN_NANOS)) || isLeasedMember(now);
   }
 
+  ClockReading getExpiry() {
+    return expiry;
+  }
+
   boolean isLeasedMember(ClockReading now) {
     return isListedAt(now) && listener.hasAllLeases(now);
   }

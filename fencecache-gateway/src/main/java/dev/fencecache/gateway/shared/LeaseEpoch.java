@@ -53,6 +53,13 @@ final class LeaseEpoch {
     return missingCount;
   }
 
+  /** Returns {@code limit}, or the earlier expiry of a lease that this gateway holds. */
+  ClockReading findEarliestExpiry(ClockReading limit) {
+    return subscriptions.values().stream()
+        .map(FloorSubscription::getExpiry)
+        .reduce(limit, ClockReading::limitTo);
+  }
+
   void adoptRoster(GatewayMembership newRoster, long position, ClockReading previousExpiry) {
     roster = newRoster;
     // A gateway that is not listed replied only with states from before this version.

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Makes the sessions of a cluster's gateways one session. No gateway replies with a state until it
  * is settled: each other gateway has raised its floor to it, or lacks a lease and therefore probes
  * before it reads. A gateway that is no member waits until the state is 5 s old instead.
- * docs/correctness.md has the proof. Confined to the event loop.
+ * docs/correctness.md has the proof. Confined to the event loop, except {@link
+ * #findLeasedPublisher}.
  */
 public final class SharedSession implements ConnectionHandler {
   private static final long TICK_NANOS = Duration.ofMillis(100).toNanos();
@@ -40,6 +41,13 @@ public final class SharedSession implements ConnectionHandler {
       Runnable sender,
       Consumer<FenceCacheException> failureHandler) {}
 
+  /**
+   * The gateway is a member with every lease until {@code expiry}. No later event shortens that: a
+   * new peer's implicit lease lasts as long as the membership, and a request limits a lease only to
+   * {@link FloorSubscription#LEASE_NANOS} from its own time.
+   */
+  private record LeaseSnapshot(long historyId, ClockReading expiry, FloorPublisher publisher) {}
+
   private final NodeContext context;
   private final ClusterClient client;
   private final SessionFloors floors;
@@ -47,6 +55,7 @@ public final class SharedSession implements ConnectionHandler {
   private final GatewayMembershipManager membership;
   private List<PendingReply> pendingReplies = new ArrayList<>();
   private @Nullable LeaseEpoch term;
+  private volatile @Nullable LeaseSnapshot leaseSnapshot;
   private boolean releaseScheduled;
 
   // For gauges, which other threads read.
@@ -96,6 +105,7 @@ public final class SharedSession implements ConnectionHandler {
    * this one, or after 2 s.
    */
   public void leaveRoster(Runnable listener) {
+    leaseSnapshot = null;
     membership.leaveRoster();
     awaitDeparture(MAX_LEAVE_TICK_COUNT, listener);
   }
@@ -120,6 +130,16 @@ public final class SharedSession implements ConnectionHandler {
   @Nullable LeaseEpoch findLeasedTerm() {
     ClockReading now = readClocks();
     return membership.isLeasedMember(now) ? findCurrentTerm() : null;
+  }
+
+  /** Like {@link #findLeasedTerm}, by what the latest tick has shown. Thread-safe. */
+  @Nullable FloorPublisher findLeasedPublisher(long historyId) {
+    LeaseSnapshot snapshot = leaseSnapshot;
+    return snapshot != null
+            && snapshot.expiry().isAfter(readClocks())
+            && snapshot.historyId() == historyId
+        ? snapshot.publisher()
+        : null;
   }
 
   /** Returns whether the gateway may reply now with a state of {@code key}. */
@@ -162,7 +182,20 @@ public final class SharedSession implements ConnectionHandler {
     if (term != null) {
       term.maintainLeases(now);
     }
+    updateLeaseSnapshot(now);
     releaseReplies();
+  }
+
+  private void updateLeaseSnapshot(ClockReading now) {
+    LeaseEpoch current = findLeasedTerm();
+    leaseSnapshot =
+        current == null
+            ? null
+            : new LeaseSnapshot(
+                current.getRoster().historyId(),
+                current.findEarliestExpiry(
+                    membership.getExpiry().limitTo(now.plusNanos(FloorSubscription.LEASE_NANOS))),
+                current.publisher);
   }
 
   /** Sends or fails the replies that need not wait, and publishes the floors of the others. */
@@ -260,6 +293,7 @@ public final class SharedSession implements ConnectionHandler {
 
     @Override
     public void onTermEnd() {
+      leaseSnapshot = null;
       if (term != null) {
         term.close();
         term = null;

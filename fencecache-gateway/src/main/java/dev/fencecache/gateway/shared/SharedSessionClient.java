@@ -49,8 +49,9 @@ public final class SharedSessionClient implements ClusterClient {
   @Override
   public int readNearCache(
       List<Key> keys, ReadRequirement requirement, Predicate<FreshAnswer> consumer) {
-    LeaseEpoch term = session.findLeasedTerm();
-    if (term == null) {
+    long historyId = getLineage().historyId();
+    FloorPublisher publisher = session.findLeasedPublisher(historyId);
+    if (publisher == null) {
       return 0;
     }
     Iterator<Key> remainingKeys = keys.iterator();
@@ -58,7 +59,9 @@ public final class SharedSessionClient implements ClusterClient {
         keys,
         requirement,
         answer ->
-            term.publisher.trySettle(remainingKeys.next().getHash(), answer.getAnswer().validFrom())
+            answer.getAnswer().historyId() == historyId
+                && publisher.isSettled(
+                    remainingKeys.next().getHash(), answer.getAnswer().validFrom())
                 && consumer.test(answer));
   }
 

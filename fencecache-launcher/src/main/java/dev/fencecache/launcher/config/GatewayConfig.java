@@ -2,6 +2,8 @@ package dev.fencecache.launcher.config;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.gateway.GatewaySettings;
 import dev.fencecache.gateway.connection.ConnectionLimits;
 import dev.fencecache.gateway.resp.RedisWriteMode;
 import java.util.HashMap;
@@ -18,17 +20,22 @@ import org.jspecify.annotations.Nullable;
  * @param bufferMemory the memory for the requests, answers and replies of all connections
  * @param nearCacheMemory the memory for the near cache of the gateway's client
  * @param sharedSession whether callers without tokens keep P3 and P4 across gateways
+ * @param threads the event loops for connections, or 0 for as many as the load needs
  */
 public record GatewayConfig(
     Map<String, RedisWriteMode> redisWriteModes,
     int maxConnectionCount,
     ByteSize bufferMemory,
     ByteSize nearCacheMemory,
-    boolean sharedSession) {
-  public static final GatewayConfig DEFAULTS = applyDefaults(null, null, null, null, null);
+    boolean sharedSession,
+    int threads) {
+  private static final int MAX_THREADS = 256;
+
+  public static final GatewayConfig DEFAULTS = applyDefaults(null, null, null, null, null, null);
 
   public GatewayConfig {
     redisWriteModes = Map.copyOf(redisWriteModes);
+    Limits.checkRange("threads", threads, 0, MAX_THREADS);
     var _ = createLimits(maxConnectionCount, bufferMemory);
   }
 
@@ -38,7 +45,8 @@ public record GatewayConfig(
       @JsonProperty("max_connection_count") @Nullable Integer maxConnectionCount,
       @JsonProperty("buffer_memory") @Nullable ByteSize bufferMemory,
       @JsonProperty("near_cache_memory") @Nullable ByteSize nearCacheMemory,
-      @JsonProperty("shared_session") @Nullable Boolean sharedSession) {
+      @JsonProperty("shared_session") @Nullable Boolean sharedSession,
+      @JsonProperty("threads") @Nullable Integer threads) {
     return new GatewayConfig(
         Objects.requireNonNullElse(redisWriteModes, Map.of()),
         Objects.requireNonNullElse(
@@ -46,7 +54,8 @@ public record GatewayConfig(
         Objects.requireNonNullElse(
             bufferMemory, new ByteSize(ConnectionLimits.DEFAULTS.maxBufferedBytes())),
         Objects.requireNonNullElse(nearCacheMemory, ByteSize.ofMebibytes(256)),
-        Objects.requireNonNullElse(sharedSession, true));
+        Objects.requireNonNullElse(sharedSession, true),
+        Objects.requireNonNullElse(threads, 0));
   }
 
   /** Throws {@link IllegalArgumentException} if a write mode names none of {@code gateways}. */
@@ -65,13 +74,18 @@ public record GatewayConfig(
     var modes = new HashMap<>(redisWriteModes);
     modes.remove(nodeId);
     return new GatewayConfig(
-        modes, maxConnectionCount, bufferMemory, nearCacheMemory, sharedSession);
+        modes, maxConnectionCount, bufferMemory, nearCacheMemory, sharedSession, threads);
   }
 
   /** Returns these settings for a gateway that serves its own host. */
   public GatewayConfig forHost(ByteSize hostNearCacheMemory) {
     return new GatewayConfig(
-        Map.of(), maxConnectionCount, bufferMemory, hostNearCacheMemory, /* sharedSession= */ true);
+        Map.of(),
+        maxConnectionCount,
+        bufferMemory,
+        hostNearCacheMemory,
+        /* sharedSession= */ true,
+        threads);
   }
 
   public RedisWriteMode findRedisWriteMode(String nodeId) {
@@ -83,8 +97,9 @@ public record GatewayConfig(
     return (512L << 20) + 2 * (bufferMemory.byteCount() + nearCacheMemory.byteCount());
   }
 
-  public ConnectionLimits toLimits() {
-    return createLimits(maxConnectionCount, bufferMemory);
+  public GatewaySettings toSettings(RedisWriteMode redisWriteMode) {
+    return new GatewaySettings(
+        redisWriteMode, createLimits(maxConnectionCount, bufferMemory), threads);
   }
 
   private static ConnectionLimits createLimits(int maxConnectionCount, ByteSize bufferMemory) {

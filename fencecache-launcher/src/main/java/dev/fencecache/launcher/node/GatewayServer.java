@@ -68,7 +68,7 @@ final class GatewayServer implements RoleServer {
       sharedSession = null;
     }
     clusterClient = sharedSession == null ? local : new SharedSessionClient(local, sharedSession);
-    settings = new GatewaySettings(config.findRedisWriteMode(member.id()), config.toLimits());
+    settings = config.toSettings(config.findRedisWriteMode(member.id()));
     listeners =
         List.of(
             createListener(Listener.Protocol.RESP, requireNonNull(member.respPort()), transport),

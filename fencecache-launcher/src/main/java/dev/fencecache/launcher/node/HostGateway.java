@@ -10,7 +10,6 @@ import dev.fencecache.core.runtime.CredentialDigest;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.gateway.EngineClient;
 import dev.fencecache.gateway.Gateway;
-import dev.fencecache.gateway.GatewaySettings;
 import dev.fencecache.gateway.Listener;
 import dev.fencecache.launcher.config.HostGatewayConfig;
 import dev.fencecache.launcher.config.Secrets;
@@ -133,7 +132,7 @@ public final class HostGateway implements AutoCloseable {
             new EngineClient(
                 ClientInternals.getEngine(connected),
                 /* hostSession= */ config.gateway().sharedSession()),
-            new GatewaySettings(config.redisWriteMode(), config.gateway().toLimits()));
+            config.gateway().toSettings(config.redisWriteMode()));
     gateway = created;
     // The cluster decides whether the credential may commit.
     AccessPolicy tcpPolicy =

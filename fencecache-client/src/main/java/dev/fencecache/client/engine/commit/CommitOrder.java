@@ -66,7 +66,7 @@ public final class CommitOrder {
   private final long createdAtNanos;
   private long writerId;
   private long epoch;
-  private boolean databaseOrdersCommits;
+  private volatile boolean databaseOrdersCommits;
 
   public CommitOrder(NodeContext context) {
     this.context = context;

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: no write to the key of an attached entry lies between the entry's own {@code
  * validThrough} and the position of its stream.
  *
- * <p>Any thread may call {@link #findCurrentAnswer}, {@link #findAnswer} and {@link #recordFetch};
- * the rest is confined to the event loop.
+ * <p>Any thread may call {@link #findCurrentAnswer}, {@link #findAnswer}, {@link #recordHit} and
+ * {@link #recordFetch}; the rest is confined to the event loop.
  */
 public final class NearCache {
 
@@ -75,7 +75,6 @@ public final class NearCache {
    * node's.
    */
   public @Nullable Answer findCurrentAnswer(Key key, long nowNanos) {
-    sampler.recordRead(key, nowNanos);
     NearEntry entry = entries.findEntry(key);
     if (entry == null) {
       return null;
@@ -84,12 +83,18 @@ public final class NearCache {
     return entry.isCurrent(nowNanos) || entry.isReusable(nowNanos) ? entry.toAnswer() : null;
   }
 
+  /** Samples a read by its outcome, so that it counts once however often its key was looked up. */
+  public void recordHit(Key key, long nowNanos) {
+    sampler.recordRead(key, nowNanos);
+  }
+
   /**
    * Records that a caller is fetching the key. If its entry has only just expired, others go on
    * using it briefly. All reads of a hot key would otherwise go remote until a reply came, and the
    * slowest nodes would get the most load.
    */
   public void recordFetch(Key key, long nowNanos) {
+    sampler.recordRead(key, nowNanos);
     NearEntry entry = entries.findEntry(key);
     long extensionNanos = reuseNanos / EXTENSIONS_PER_REUSE;
     if (entry != null

@@ -144,6 +144,7 @@ public final class Reader {
       return null;
     }
     counters.nearCacheHits.increment();
+    nearCache.recordHit(key, nowNanos);
     return fresh;
   }
 
