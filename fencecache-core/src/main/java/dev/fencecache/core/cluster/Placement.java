@@ -147,11 +147,17 @@ public final class Placement {
   }
 
   /**
-   * Returns the slots whose entries a new node copies from its peers. A zone's other copies keep
-   * only what the zone reads.
+   * Returns the slots of which the node gets every fill. A zone's other copies keep only what the
+   * zone reads.
    */
-  public SlotSet findRefilledSlots(String nodeId) {
+  public SlotSet findCompleteSlots(String nodeId) {
     return zoned ? findOwnedSlots(nodeId) : findStoredSlots(nodeId);
+  }
+
+  /** Returns the slots that the node stores and fills from a copy in another zone. */
+  public SlotSet findSourcedSlots(String nodeId) {
+    int[] ranks = findRanks(nodeId);
+    return SlotSet.select(slot -> zoned && ranks[slot] > 0 && ranks[slot] < copyCount);
   }
 
   /** Returns the slots whose invalidations the node applies. */

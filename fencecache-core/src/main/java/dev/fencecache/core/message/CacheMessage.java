@@ -143,8 +143,8 @@ public sealed interface CacheMessage extends Message {
    * {@link Fill}. Such an answer is proven through {@code promisedThrough}, so the holder extends
    * it itself and awaits no reply.
    *
-   * @param deferrable whether the node is full and lets no reader wait on this lease. The fill may
-   *     then wait to share a packet, and the key's later ranks need no copy
+   * @param deferrable whether the node lets no reader wait on this lease. The fill may then wait to
+   *     share a packet, and the key's later ranks need no copy
    */
   record LeaseGrant(
       long callId, long leaseId, long leaseFloor, long promisedThrough, boolean deferrable)

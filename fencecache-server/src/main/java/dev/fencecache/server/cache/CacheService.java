@@ -134,6 +134,7 @@ final class CacheService {
     var placement = Placement.of(membership);
     follower.trackSlots(membership, placement.findTrackedSlots(context.getNodeId()));
     feed.applyPlacement(placement);
+    leases.updatePlacement(placement);
     if (copyFromPeers) {
       refill.updateSlots(placement);
     } else {

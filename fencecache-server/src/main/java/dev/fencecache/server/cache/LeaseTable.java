@@ -1,9 +1,11 @@
 package dev.fencecache.server.cache;
 
+import dev.fencecache.core.cluster.Placement;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.metrics.Counter;
@@ -29,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * its fill still answers waiters, so slow fills starve no reader.
  *
  * <p>An evicted key rarely has a second reader soon, so its first lease is deferrable and covers no
- * one. A burst of readers then costs two database reads instead of one.
+ * one. A burst of readers then costs two database reads instead of one. The same holds for a key
+ * that is filled from another zone, where the second read costs the database nothing.
  */
 final class LeaseTable {
   private static final int MAX_LEASES_PER_KEY = 4;
@@ -61,6 +64,7 @@ final class LeaseTable {
   private final Counter bypassGrantCounter;
   private final Counter coalescedCounter;
   private final Counter refusedCounter;
+  private SlotSet sourcedSlots = SlotSet.of();
   private long nextLeaseId;
   private int leaseCount;
   private int waiterCount;
@@ -109,6 +113,10 @@ final class LeaseTable {
     refusedCounter = metrics.getCounter("reads_total", "result", "refused");
     metrics.registerGauge("leases", () -> leaseCount);
     metrics.registerGauge("lease_waiters", () -> waiterCount);
+  }
+
+  void updatePlacement(Placement placement) {
+    sourcedSlots = placement.findSourcedSlots(context.getNodeId());
   }
 
   /** With {@code signed}, a deferred answer is a {@link CacheMessage.SignedHit}. */
@@ -317,7 +325,10 @@ final class LeaseTable {
       long floor = behind ? Math.max(waiter.floor(), state.getFence(key)) : state.getFence(key);
       long promisedThrough = Math.max(floor, appliedPosition);
       boolean deferrable =
-          !behind && leases.isEmpty() && waiters.isEmpty() && state.isCapacityMiss(key);
+          !behind
+              && leases.isEmpty()
+              && waiters.isEmpty()
+              && (sourcedSlots.contains(key.getSlot()) || state.isCapacityMiss(key));
       var lease =
           new Lease(
               nextLeaseId++, waiter.connection(), floor, promisedThrough, nowNanos, deferrable);

@@ -103,10 +103,10 @@ final class PeerRefill {
     SlotSet newTrackedSlots = placement.findTrackedSlots(context.getNodeId());
     SlotSet newStoredSlots = placement.findStoredSlots(context.getNodeId());
     SlotSet preferredSlots = placement.findOwnedSlots(context.getNodeId());
-    SlotSet refilledSlots = placement.findRefilledSlots(context.getNodeId());
+    SlotSet completeSlots = placement.findCompleteSlots(context.getNodeId());
     var otherCopies = new ArrayList<SlotCopy>();
     for (int slot : newTrackedSlots.toArray()) {
-      boolean withEntries = refilledSlots.contains(slot) && !storedSlots.contains(slot);
+      boolean withEntries = completeSlots.contains(slot) && !storedSlots.contains(slot);
 
       if ((withEntries || !trackedSlots.contains(slot)) && placement.getCacheNodes().size() > 1) {
         pendingSlots.set(slot);

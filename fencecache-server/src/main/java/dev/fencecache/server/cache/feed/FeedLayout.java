@@ -2,6 +2,7 @@ package dev.fencecache.server.cache.feed;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Placement;
+import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.link.FeedTree;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +18,7 @@ import java.util.Optional;
 record FeedLayout(
     Placement placement,
     int[] ranks,
-    int storedSlotCount,
+    SlotSet completeSlots,
     String zone,
     List<Member> sources,
     int depth) {
@@ -29,7 +30,7 @@ record FeedLayout(
     return new FeedLayout(
         placement,
         placement.findRanks(nodeId),
-        placement.findStoredSlots(nodeId).size(),
+        placement.findCompleteSlots(nodeId),
         node.map(member -> member.location().zone()).orElse(""),
         node.map(tree::listSources).orElse(List.of()),
         node.map(tree::computeDepth).orElse(0));

@@ -2,6 +2,7 @@ package dev.fencecache.server.cache.feed;
 
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.flow.TokenBucket;
 import dev.fencecache.core.message.FeedMessage;
 import dev.fencecache.core.message.FeedMessage.Demand;
@@ -44,7 +45,8 @@ final class HotSet {
   // The near cache that holds every key of a level or above, as of the last pass.
   private final long[] capacityByLevel = new long[LEVEL_COUNT];
   private final long[] bytesByLevel = new long[LEVEL_COUNT];
-  private int storedSlotCount = 1;
+  private SlotSet completeSlots = SlotSet.of();
+  private int completeSlotCount = 1;
   private int nextSlot;
   private float totalReadCount = 1;
   private float totalSeconds = 1;
@@ -53,8 +55,10 @@ final class HotSet {
     this.source = source;
   }
 
-  void setStoredSlotCount(int count) {
-    storedSlotCount = Math.max(1, count);
+  /** Sets the slots that stand for all others. This node has their hot keys' entries. */
+  void setCompleteSlots(SlotSet slots) {
+    completeSlots = slots;
+    completeSlotCount = Math.max(1, slots.size());
   }
 
   /** Counts reads of any slot. */
@@ -136,11 +140,12 @@ final class HotSet {
   void continuePass(Demand demand) {
     totalSeconds += TICK_SECONDS;
     for (int count = 0; count < SLOTS_PER_TICK; count++) {
+      boolean complete = completeSlots.contains(nextSlot);
       KeyRates rates = ratesBySlot[nextSlot++];
       for (Rate rate : rates == null ? List.<Rate>of() : rates.getRates()) {
         if (rate.entryBytes > 0) {
           int level = computeLevel(rate);
-          bytesByLevel[level] += rate.entryBytes + NEAR_OVERHEAD_BYTES;
+          bytesByLevel[level] += complete ? rate.entryBytes + NEAR_OVERHEAD_BYTES : 0;
           // The margin keeps a key at the boundary from being sent again and again.
           rate.hot &= capacityByLevel[level] / 2 <= demand.capacityBytes();
         }
@@ -158,7 +163,7 @@ final class HotSet {
     for (int level = LEVEL_COUNT - 1; level >= 0; level--) {
       byteCount += bytesByLevel[level];
       capacityByLevel[level] =
-          (long) (CAPACITY_FACTOR * (double) byteCount * Key.SLOT_COUNT / storedSlotCount);
+          (long) (CAPACITY_FACTOR * (double) byteCount * Key.SLOT_COUNT / completeSlotCount);
     }
     Arrays.fill(bytesByLevel, 0);
     totalReadCount = Math.max(1, totalReadCount * DECAY_PER_PASS);

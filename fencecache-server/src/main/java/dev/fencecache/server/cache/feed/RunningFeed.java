@@ -65,7 +65,7 @@ final class RunningFeed {
         new TokenBucket(
             context.getClock(), bytesPerSecond, 2 * HotSet.MAX_ENTRY_BYTES + bytesPerSecond / 10);
     reporter.setRanks(layout.ranks(), layout.placement().getCopyCount());
-    hotSet.setStoredSlotCount(layout.storedSlotCount());
+    hotSet.setCompleteSlots(layout.completeSlots());
     if (distributor != null) {
       distributor.setLayout(layout);
     }
