@@ -34,6 +34,7 @@
     <module>packaging/launcher</module>
     <module>fencecache-spring-boot-starter</module>
     <module>examples/catalog</module>
+    <module>tools/catalog-boot4</module>
     <module>tools/example-tests</module>
     <module>tools/independent-check</module>
   </modules>

@@ -46,6 +46,19 @@
       </exclusions>
     </dependency>
     <dependency>
+      <groupId>example</groupId>
+      <artifactId>catalog-boot4</artifactId>
+      <version>1.0</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
       <groupId>dev.fencecache</groupId>
       <artifactId>fencecache-local-postgres</artifactId>
       <scope>test</scope>

@@ -14,10 +14,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.parsers.ParserConfigurationException;
+import org.springframework.beans.BeanWrapperImpl;
 import org.springframework.beans.factory.BeanFactoryUtils;
 import org.springframework.beans.factory.config.BeanDefinition;
 import org.springframework.boot.autoconfigure.AutoConfigurationPackages;
-import org.springframework.boot.autoconfigure.domain.EntityScanPackages;
 import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.ClassPathScanningCandidateComponentProvider;
 import org.springframework.core.ResolvableType;
@@ -36,6 +36,12 @@ import org.xml.sax.SAXException;
  */
 final class AutoAppliedConverters {
   private static final String FACTORY_INFO = "org.springframework.orm.jpa.EntityManagerFactoryInfo";
+
+  /** The bean that {@code @EntityScan} registers, in Spring Boot 3 and 4. */
+  private static final List<String> ENTITY_SCAN_BEAN_NAMES =
+      List.of(
+          "org.springframework.boot.autoconfigure.domain.EntityScanPackages",
+          "org.springframework.boot.persistence.autoconfigure.EntityScanPackages");
 
   private final ApplicationContext context;
   private final SingletonSupplier<List<Class<?>>> converters =
@@ -91,7 +97,7 @@ final class AutoAppliedConverters {
 
   /** An application that only reads can have the entities without a persistence unit. */
   private List<String> scanEntityPackages() {
-    List<String> packages = EntityScanPackages.get(context).getPackageNames();
+    List<String> packages = listEntityScanPackages();
     if (packages.isEmpty() && AutoConfigurationPackages.has(context)) {
       packages = AutoConfigurationPackages.get(context);
     }
@@ -102,6 +108,15 @@ final class AutoAppliedConverters {
         .flatMap(name -> scanner.findCandidateComponents(name).stream())
         .map(BeanDefinition::getBeanClassName)
         .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private List<String> listEntityScanPackages() {
+    return ENTITY_SCAN_BEAN_NAMES.stream()
+        .filter(context::containsBean)
+        .map(name -> new BeanWrapperImpl(context.getBean(name)).getPropertyValue("packageNames"))
+        .flatMap(names -> ((List<?>) Objects.requireNonNull(names)).stream())
+        .map(String.class::cast)
         .toList();
   }
 

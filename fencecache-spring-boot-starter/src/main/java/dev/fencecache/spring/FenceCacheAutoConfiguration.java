@@ -1,35 +1,34 @@
 package dev.fencecache.spring;
 
 import dev.fencecache.client.FenceCacheClient;
-import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.micrometer.FenceCacheMetrics;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.config.BeanDefinition;
 import org.springframework.beans.factory.config.BeanPostProcessor;
-import org.springframework.boot.actuate.autoconfigure.health.ConditionalOnEnabledHealthIndicator;
-import org.springframework.boot.actuate.health.Health;
-import org.springframework.boot.actuate.health.HealthIndicator;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnWebApplication;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
-import org.springframework.boot.web.reactive.context.ReactiveWebApplicationContext;
 import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
+import org.springframework.context.annotation.Import;
 import org.springframework.context.annotation.Role;
 import org.springframework.core.task.TaskDecorator;
+import org.springframework.util.ClassUtils;
 import org.springframework.util.function.SingletonSupplier;
 import org.springframework.web.servlet.HandlerExceptionResolver;
 
 /** Creates the client, a {@link FenceCacheTemplate}, and the parts that follow each user. */
 @AutoConfiguration
 @EnableConfigurationProperties(FenceCacheProperties.class)
+@Import({Boot3HealthConfiguration.class, Boot4HealthConfiguration.class})
 public final class FenceCacheAutoConfiguration {
   FenceCacheAutoConfiguration() {}
 
@@ -101,12 +100,21 @@ public final class FenceCacheAutoConfiguration {
       FenceCacheClient unusedClient,
       ObjectProvider<com.fasterxml.jackson.databind.Module> modules,
       ApplicationContext context) {
-    if (context instanceof ReactiveWebApplicationContext) {
+    if (isReactive(context)) {
       throw new IllegalStateException(
           "the fencecache starter cannot show a WebFlux user their own edits; depend on fencecache-client instead, and pass session tokens");
     }
     return new FenceCacheTemplate(
         sessions, new RowDecoder(modules.orderedStream().toList(), context));
+  }
+
+  /** Spring Boot 3 and 4 have the interface in different packages. */
+  private static boolean isReactive(ApplicationContext context) {
+    ClassLoader loader = context.getClass().getClassLoader();
+    return Stream.of("reactive.context", "context.reactive")
+        .map(name -> "org.springframework.boot.web." + name + ".ReactiveWebApplicationContext")
+        .filter(name -> ClassUtils.isPresent(name, loader))
+        .anyMatch(name -> ClassUtils.resolveClassName(name, loader).isInstance(context));
   }
 
   @Configuration(proxyBeanMethods = false)
@@ -142,24 +150,6 @@ public final class FenceCacheAutoConfiguration {
     @Bean
     HistoryChangeResolver fenceCacheHistoryChangeResolver() {
       return new HistoryChangeResolver();
-    }
-  }
-
-  @Configuration(proxyBeanMethods = false)
-  @ConditionalOnClass(ConditionalOnEnabledHealthIndicator.class)
-  static final class HealthConfiguration {
-    /** Reads fail soon after probes do. */
-    @Bean
-    @ConditionalOnEnabledHealthIndicator("fencecache")
-    HealthIndicator fencecacheHealthIndicator(FenceCacheClient client) {
-      return () -> {
-        try {
-          client.openSession().observeDatabaseCommits();
-          return Health.up().build();
-        } catch (FenceCacheException e) {
-          return Health.down(e).build();
-        }
-      };
     }
   }
 

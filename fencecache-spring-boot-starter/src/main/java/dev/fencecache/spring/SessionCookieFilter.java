@@ -7,17 +7,17 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.util.Optional;
-import org.springframework.boot.web.servlet.filter.OrderedFilter;
+import org.springframework.core.Ordered;
 import org.springframework.web.context.request.RequestContextHolder;
 import org.springframework.web.context.request.ServletRequestAttributes;
 import org.springframework.web.filter.OncePerRequestFilter;
 
 /** Gives each request its {@link SessionCookies}, and writes them before the headers are sent. */
-final class SessionCookieFilter extends OncePerRequestFilter implements OrderedFilter {
+final class SessionCookieFilter extends OncePerRequestFilter implements Ordered {
   private static final String ATTRIBUTE_NAME = SessionCookies.class.getName();
 
   /** Follows the filter that exposes the request to its thread, and precedes Spring Security. */
-  private static final int ORDER = REQUEST_WRAPPER_FILTER_MAX_ORDER - 104;
+  private static final int ORDER = -104;
 
   private final FenceCacheClient client;
   private final FenceCacheProperties.Cookie properties;

@@ -39,6 +39,7 @@ class ExamplesIT {
   private static Deployment deployment;
   @AutoClose private static ShopServer editServer;
   @AutoClose private static ShopServer pageServer;
+  @AutoClose private static ShopServer boot4Server;
 
   @AutoClose
   private final HttpClient seller =
@@ -48,7 +49,7 @@ class ExamplesIT {
 
   @BeforeAll
   static void startShop() throws IOException {
-    ports = PortReservation.reserve(3);
+    ports = PortReservation.reserve(4);
     database = LocalServer.createPrimary(OwnedProcesses::start, ports.getPorts().get(0), List.of());
     database.start();
     database.runSql(Files.readString(ShopServer.PROJECT_DIRECTORY.resolve("schema.sql")));
@@ -77,8 +78,16 @@ class ExamplesIT {
             directory + "/secrets/ca.pem",
             "FENCECACHE_CREDENTIALFILE",
             directory + "/secrets/read.credential");
-    editServer = ShopServer.launch(ports.getPorts().get(1), environment, directory);
-    pageServer = ShopServer.launch(ports.getPorts().get(2), environment, directory);
+    editServer =
+        ShopServer.launch(
+            ShopServer.PROJECT_DIRECTORY, ports.getPorts().get(1), environment, directory);
+    pageServer =
+        ShopServer.launch(
+            ShopServer.PROJECT_DIRECTORY, ports.getPorts().get(2), environment, directory);
+    boot4Server =
+        ShopServer.launch(
+            ShopServer.BOOT_4_PROJECT_DIRECTORY, ports.getPorts().get(3), environment, directory);
+    boot4Server.waitUntilStarted();
     editServer.waitUntilStarted();
     pageServer.waitUntilStarted();
   }
@@ -117,6 +126,21 @@ class ExamplesIT {
     editServer.sendEdit(seller, "DELETE", "/products/100", "");
     assertThat(pageServer.fetchPage(seller, "/p/product-100").statusCode()).isEqualTo(404);
     assertThat(fetchBody("/categories/2/products")).startsWith("[{\"id\":99,");
+  }
+
+  @Test
+  void showsOwnEditsAndHealthOnSpringBoot4() throws Exception {
+    for (int index = 0; index < 20; index++) {
+      boot4Server.sendEdit(
+          seller, "PUT", "/products/50", "{\"title\":\"Edit " + index + "\",\"categoryId\":1}");
+      assertThat(boot4Server.fetchPage(seller, "/p/product-50").body())
+          .contains("Edit " + index)
+          .isEqualTo(fetchBody("/p/product-50"));
+    }
+    assertThat(boot4Server.fetchPage(seller, "/actuator/health").body())
+        .contains("\"fencecache\":{\"status\":\"UP\"}");
+    assertThat(boot4Server.fetchPage(seller, "/actuator/metrics/cache.gets").body())
+        .contains("fencecache");
   }
 
   @Test

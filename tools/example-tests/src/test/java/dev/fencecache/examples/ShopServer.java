@@ -18,10 +18,12 @@ import java.util.Map;
 /** One process of examples/catalog, started from its Spring Boot jar. */
 record ShopServer(Process process, int port, File logFile) implements AutoCloseable {
   static final Path PROJECT_DIRECTORY = Path.of("../../examples/catalog");
+  static final Path BOOT_4_PROJECT_DIRECTORY = Path.of("../catalog-boot4");
 
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
-  static ShopServer launch(int port, Map<String, String> environment, Path logDirectory)
+  static ShopServer launch(
+      Path projectDirectory, int port, Map<String, String> environment, Path logDirectory)
       throws IOException {
     File logFile = logDirectory.resolve("shop-" + port + ".log").toFile();
     var builder =
@@ -30,7 +32,7 @@ record ShopServer(Process process, int port, File logFile) implements AutoClosea
             "-Xmx512m",
             "-XX:TieredStopAtLevel=1",
             "-jar",
-            PROJECT_DIRECTORY.resolve("target/catalog.jar").toString(),
+            projectDirectory.resolve("target/catalog.jar").toString(),
             "--server.port=" + port);
     builder.environment().putAll(environment);
     return new ShopServer(

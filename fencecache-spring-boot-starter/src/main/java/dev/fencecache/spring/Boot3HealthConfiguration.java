@@ -1,0 +1,27 @@
+package dev.fencecache.spring;
+
+import dev.fencecache.client.FenceCacheClient;
+import org.springframework.boot.actuate.autoconfigure.health.ConditionalOnEnabledHealthIndicator;
+import org.springframework.boot.actuate.health.AbstractHealthIndicator;
+import org.springframework.boot.actuate.health.Health;
+import org.springframework.boot.actuate.health.HealthIndicator;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Configuration;
+
+/** The health indicator in the packages of Spring Boot 3. Reads fail soon after its probe does. */
+@Configuration(proxyBeanMethods = false)
+@ConditionalOnClass(ConditionalOnEnabledHealthIndicator.class)
+final class Boot3HealthConfiguration {
+  @Bean
+  @ConditionalOnEnabledHealthIndicator("fencecache")
+  HealthIndicator fencecacheHealthIndicator(FenceCacheClient client) {
+    return new AbstractHealthIndicator() {
+      @Override
+      protected void doHealthCheck(Health.Builder health) {
+        client.openSession().observeDatabaseCommits();
+        health.up();
+      }
+    };
+  }
+}
