@@ -4,13 +4,12 @@ import dev.fencecache.core.data.CommitRefusals;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.postgres.CommitRunner.Attempt;
 import dev.fencecache.postgres.CommitStatement.Outcome;
-import dev.fencecache.postgres.CommitStatement.Request;
 import dev.fencecache.postgres.CommitStatement.Result;
 import dev.fencecache.postgres.jdbc.IsolationLevel;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
-import dev.fencecache.postgres.schema.TableCatalog;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -19,6 +18,7 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +34,7 @@ import java.util.Set;
 final class CommitQueue {
   private static final int TARGET_GROUP_ROW_COUNT = 96;
   private static final int MAX_GROUP_ROW_COUNT = 256;
+  private static final int MAX_SERIES_LENGTH = 64;
   private static final int MAX_QUEUED_COMMIT_COUNT = 8192;
   private static final long MAX_QUEUED_BYTES = 64L * 1024 * 1024;
   private static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(2);
@@ -103,10 +104,8 @@ final class CommitQueue {
   }
 
   private final NodeContext context;
-  private final SqlExecutor executor;
   private final CatalogCache catalogCache;
-  private final Duration requestRetention;
-  private final PlannedCommit plannedCommit;
+  private final CommitRunner runner;
 
   /** In the order of arrival. */
   private final Set<Entry> entries = new LinkedHashSet<>();
@@ -128,10 +127,8 @@ final class CommitQueue {
       CatalogCache catalogCache,
       Duration requestRetention) {
     this.context = context;
-    this.executor = executor;
     this.catalogCache = catalogCache;
-    this.requestRetention = requestRetention;
-    this.plannedCommit = new PlannedCommit(context.getClock());
+    this.runner = new CommitRunner(context.getClock(), executor, catalogCache, requestRetention);
     this.groupStartNanos = context.getClock().readNanos();
   }
 
@@ -249,10 +246,32 @@ final class CommitQueue {
           && !entry.isRunning
           && (pool == Pool.WAITING || nowNanos - entry.backoffEndNanos >= 0)
           && Collections.disjoint(earlierKeys, entry.commit.getDependencies())) {
-        startAttempt(List.of(entry), pool);
+        startSeries(pool == Pool.WAITING ? listSeries(entry) : List.of(List.of(entry)), pool);
       }
       earlierKeys.addAll(entry.commit.getDependencies());
     }
+  }
+
+  /** Returns {@code first} and the successors in its pipeline that wait for nothing else. */
+  private List<List<Entry>> listSeries(Entry first) {
+    var series = new ArrayList<>(List.of(List.of(first)));
+    var otherKeys = new HashSet<Object>();
+    Entry last = first;
+    for (Entry entry : entries) {
+      if (series.size() == MAX_SERIES_LENGTH) {
+        break;
+      } else if (!entry.equals(first)
+          && entry.commit.follows(last.commit)
+          && entry.mustRunAlone
+          && !entry.isRunning
+          && Collections.disjoint(otherKeys, entry.commit.getDependencies())) {
+        series.add(List.of(entry));
+        last = entry;
+      } else if (!entry.equals(first)) {
+        otherKeys.addAll(entry.commit.getDependencies());
+      }
+    }
+    return series;
   }
 
   private void scheduleGroupStart() {
@@ -305,7 +324,7 @@ final class CommitQueue {
                 entry.commit.getDependencies(),
                 entry.commit.getKeys().size(),
                 entry.byteCount));
-    planner.listGroups().forEach(group -> startAttempt(group, Pool.GROUP));
+    planner.listGroups().forEach(group -> startSeries(List.of(group), Pool.GROUP));
   }
 
   /** Returns the commits that can join a group, as can all earlier commits of their keys. */
@@ -339,54 +358,43 @@ final class CommitQueue {
     return Math.clamp(targetCount, 0, countFreeConnections(Pool.GROUP));
   }
 
-  private void startAttempt(List<Entry> group, Pool pool) {
+  /** Runs each of {@code groups} as one database transaction, in their order. */
+  private void startSeries(List<List<Entry>> groups, Pool pool) {
     attemptCounts.merge(pool, 1, Integer::sum);
-    boolean mayUsePlan = group.size() == 1 && !group.getFirst().hasFailedAlone;
-    group.forEach(entry -> entry.isRunning = true);
-    List<Request> requests = group.stream().map(entry -> entry.commit.startAttempt()).toList();
-    boolean isRetry = group.getFirst().commit.hasFailedAttempt();
-    boolean wasBlocked = group.getFirst().wasBlocked;
-    executor.submitTask(
-        CommitFailure.classifyFailures(
-            connection -> {
-              TableCatalog catalog =
-                  isRetry ? catalogCache.reloadCatalog(connection) : catalogCache.getCatalog();
-              long lockTimeoutMillis = pool.lockTimeout.toMillis();
-              Result result =
-                  mayUsePlan
-                      ? plannedCommit.tryApplyTransaction(
-                          connection,
-                          catalog,
-                          requests.getFirst(),
-                          lockTimeoutMillis,
-                          requestRetention)
-                      : null;
-              return result != null
-                  ? List.of(result)
-                  : CommitStatement.applyTransactions(
-                      connection,
-                      catalog,
-                      requests,
-                      lockTimeoutMillis,
-                      requestRetention,
-                      wasBlocked);
-            }),
-        results -> {
-          finishAttempt(pool, "succeeded");
-          for (int index = 0; index < group.size(); index++) {
-            handleResult(group.get(index), results.get(index));
+    runner.startSeries(
+        groups.stream().map(CommitQueue::startAttempt).toList(),
+        pool.lockTimeout,
+        (results, failure) -> {
+          attemptCounts.merge(pool, -1, Integer::sum);
+          for (int index = 0; index < groups.size(); index++) {
+            List<Entry> group = groups.get(index);
+            if (index < results.size()) {
+              countAttempt("succeeded");
+              Iterator<Result> groupResults = results.get(index).iterator();
+              group.forEach(entry -> handleResult(entry, groupResults.next()));
+            } else if (index == results.size() && failure != null) {
+              countAttempt("failed");
+              group.getFirst().hasFailedAlone |= group.size() == 1;
+              group.forEach(entry -> handleFailure(entry, pool, failure));
+            } else {
+              group.forEach(this::releaseEntry);
+            }
           }
-        },
-        exception -> {
-          finishAttempt(pool, "failed");
-          group.getFirst().hasFailedAlone |= group.size() == 1;
-          group.forEach(entry -> handleFailure(entry, pool, exception));
         });
   }
 
-  private void finishAttempt(Pool pool, String outcome) {
+  private static Attempt startAttempt(List<Entry> group) {
+    group.forEach(entry -> entry.isRunning = true);
+    Entry first = group.getFirst();
+    return new Attempt(
+        group.stream().map(entry -> entry.commit.startAttempt()).toList(),
+        /* mayUsePlan= */ group.size() == 1 && !first.hasFailedAlone,
+        /* isRetry= */ first.commit.hasFailedAttempt(),
+        first.wasBlocked);
+  }
+
+  private void countAttempt(String outcome) {
     context.getMetrics().getCounter("postgres_commit_groups_total", "outcome", outcome).add(1);
-    attemptCounts.merge(pool, -1, Integer::sum);
   }
 
   private void handleResult(Entry entry, Result result) {

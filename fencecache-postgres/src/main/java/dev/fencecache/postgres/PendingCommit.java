@@ -117,6 +117,10 @@ final class PendingCommit {
     return isFinished;
   }
 
+  boolean follows(PendingCommit other) {
+    return other.transaction.requestId().equals(attempt.predecessorId());
+  }
+
   boolean hasFailedAttempt() {
     return failureCount > 0;
   }
