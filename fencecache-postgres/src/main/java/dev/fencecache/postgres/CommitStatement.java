@@ -106,6 +106,7 @@ final class CommitStatement {
    * @param detail for {@code REFUSED}, the rejection, or null after a conflict; for {@code
    *     NOT_SHAREABLE}, a key prefix whose commits must run alone
    * @param historyId that of the server on which it ran
+   * @param harmlessId the transaction id, if it is known to have run none of the user's code
    */
   record Result(
       Outcome outcome,
@@ -114,7 +115,8 @@ final class CommitStatement {
       boolean hasSameValues,
       long @Nullable [] indirectKeyHashes,
       @Nullable String detail,
-      long historyId) {}
+      long historyId,
+      @Nullable String harmlessId) {}
 
   /** Converts the result sets of a transaction, before it commits. */
   interface Decoder {
@@ -140,7 +142,8 @@ final class CommitStatement {
       SELECT ARRAY(SELECT key FROM fencecache.outbox
                     WHERE transaction_id = pg_current_xact_id_if_assigned() LIMIT ?) AS keys,
              concat(current_setting('fencecache.table_markers', true)) AS table_markers,
-             fencecache.has_unrecorded_keys(), (SELECT id FROM fencecache.history) AS history_id
+             fencecache.has_unrecorded_keys(), (SELECT id FROM fencecache.history) AS history_id,
+             NULL AS harmless_id
       """
           .formatted(ApiWrite.ARRAY_SQL);
 
@@ -253,9 +256,7 @@ final class CommitStatement {
         recorded.isTrue("has_unrecorded_keys")
             ? null
             : hashIndirectKeys(catalog, listAppliedWrites(writes, outcomes), recorded);
-    return outcomeRows.stream()
-        .map(row -> decodeResult(row, indirectKeyHashes, recorded.getLong("history_id")))
-        .toList();
+    return outcomeRows.stream().map(row -> decodeResult(row, indirectKeyHashes, recorded)).toList();
   }
 
   private static List<ApiWrite> listAppliedWrites(List<ApiWrite> writes, List<Outcome> outcomes) {
@@ -339,7 +340,7 @@ final class CommitStatement {
   }
 
   /** The indirect keys of a repeated transaction are no longer known. */
-  private static Result decodeResult(Row row, long @Nullable [] indirectKeyHashes, long historyId) {
+  private static Result decodeResult(Row row, long @Nullable [] indirectKeyHashes, Row recorded) {
     Outcome outcome = decodeOutcome(row);
     return new Result(
         outcome,
@@ -348,6 +349,7 @@ final class CommitStatement {
         row.isTrue("has_same_values"),
         outcome == Outcome.APPLIED ? indirectKeyHashes : null,
         row.findString("detail"),
-        historyId);
+        recorded.getLong("history_id"),
+        recorded.findString("harmless_id"));
   }
 }

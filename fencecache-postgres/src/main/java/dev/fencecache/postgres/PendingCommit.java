@@ -156,7 +156,8 @@ final class PendingCommit {
         isFinished = true;
         // A round reads the catalog before it takes its snapshot. So the prefix of a trigger's
         // TRUNCATE is certain to be in the log only after a round that starts after the commit.
-        sequencer.awaitSequencing(
+        sequencer.addHarmlessId(result.historyId(), result.harmlessId());
+        sequencer.awaitReceiptRound(
             () ->
                 result.indirectKeyHashes() != null
                     && sequencer.getLog().findWrite(keys.getFirst(), result.writeIds()[0]) != null,

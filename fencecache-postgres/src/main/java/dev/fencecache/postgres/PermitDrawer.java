@@ -7,8 +7,6 @@ import dev.fencecache.core.database.Callback;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
-import java.sql.Connection;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,7 +16,9 @@ final class PermitDrawer {
   private static final int MAX_WAITING_PERMIT_COUNT = 100 * Permit.MAX_DRAW_COUNT;
   private static final String DRAW_SQL =
       Sql.wrapInTransaction(
-          "SELECT * FROM fencecache.draw_permits(?)", "lock_timeout=1s", "synchronous_commit=off");
+          "SELECT * FROM fencecache.draw_permits(?, nullif(?, '')::xid8[])",
+          "lock_timeout=1s",
+          "synchronous_commit=off");
 
   private record Draw(int permitCount, Callback<List<Permit>> callback) {}
 
@@ -54,28 +54,34 @@ final class PermitDrawer {
     int permitCount = waitingPermitCount;
     waitingDraws = new ArrayList<>();
     waitingPermitCount = 0;
-    // The round that finds an earlier TRUNCATE or restart would otherwise expire these permits.
-    sequencer.awaitSequencing(
-        () -> false,
-        () ->
-            executor.submitTask(
-                connection -> queryPermits(connection, permitCount),
-                permits -> finishDraws(draws, permits),
-                exception -> failDraws(draws, Sql.describeFailure(exception))),
-        detail -> failDraws(draws, detail));
+    queryPermits(draws, permitCount, sequencer.formatHarmlessIds());
   }
 
-  /** Runs on a JDBC thread. */
-  private static List<Permit> queryPermits(Connection connection, int permitCount)
-      throws SQLException {
-    Row row = Sql.queryRow(connection, DRAW_SQL, permitCount);
+  /** With empty {@code harmlessIds}, the permits are drawn whatever a round would find. */
+  private void queryPermits(List<Draw> draws, int permitCount, String harmlessIds) {
+    executor.submitTask(
+        connection -> Sql.queryRows(connection, DRAW_SQL, permitCount, harmlessIds),
+        rows -> {
+          if (!rows.isEmpty()) {
+            finishDraws(draws, rows.getFirst());
+          } else if (harmlessIds.isEmpty()) {
+            failDraws(draws, "schema fencecache has no history");
+          } else {
+            // The round that finds an earlier TRUNCATE or restart would expire these permits.
+            sequencer.awaitRound(
+                () -> queryPermits(draws, permitCount, ""), detail -> failDraws(draws, detail));
+          }
+        },
+        exception -> failDraws(draws, Sql.describeFailure(exception)));
+  }
+
+  private void finishDraws(List<Draw> draws, Row row) {
     long historyId = row.getLong("history_id");
-    return Arrays.stream(row.getLongs("numbers"))
-        .mapToObj(number -> new Permit(historyId, number))
-        .toList();
-  }
-
-  private void finishDraws(List<Draw> draws, List<Permit> permits) {
+    sequencer.addHarmlessId(historyId, row.findString("harmless_id"));
+    List<Permit> permits =
+        Arrays.stream(row.getLongs("numbers"))
+            .mapToObj(number -> new Permit(historyId, number))
+            .toList();
     int startIndex = 0;
     for (Draw draw : draws) {
       draw.callback.onSuccess(

@@ -12,6 +12,7 @@ import dev.fencecache.postgres.jdbc.SqlExecutor;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -39,7 +40,7 @@ final class Sequencer {
   // A send to a lost origin blocks, so no transaction that reads pages holds the log's lock.
   private static final String ROUND_SQL =
       Sql.wrapInTransaction(
-              "SELECT position FROM fencecache.append_batch(?, ?, ?)", "lock_timeout=1s")
+              "SELECT position FROM fencecache.append_batch(?, ?, ?, ?::xid8[])", "lock_timeout=1s")
           + ";"
           + Sql.wrapInSnapshot(
               "SELECT id FROM fencecache.history; SELECT * FROM fencecache.read_pages(?, ?);"
@@ -59,6 +60,8 @@ final class Sequencer {
           "SELECT *, fencecache.get_idle_state() AS idle_state FROM (%s) server"
               .formatted(PrimaryStatus.QUERY),
           "lock_timeout=1s");
+
+  private static final int MAX_HARMLESS_ID_COUNT = 32;
 
   /** The result sets of the first transaction of ROUND_SQL, that of its settings included. */
   private static final int APPEND_RESULT_COUNT = 2;
@@ -90,6 +93,7 @@ final class Sequencer {
 
   private record Waiter(
       long roundNumber,
+      boolean isReceipt,
       BooleanSupplier isSequenced,
       Runnable successHandler,
       Consumer<String> failureHandler) {}
@@ -108,6 +112,9 @@ final class Sequencer {
 
   /** Whether the last round found nothing, and no caller has announced a write since. */
   private boolean isIdle;
+
+  /** This history's latest transactions that cannot have changed the catalog. */
+  private final ArrayDeque<String> harmlessIds = new ArrayDeque<>();
 
   private boolean wasRoundSkipped;
   private boolean isRoundPending;
@@ -139,7 +146,7 @@ final class Sequencer {
 
   /** Runs {@code successHandler} once every write that is visible now is in the log. */
   void awaitRound(Runnable successHandler, Consumer<String> failureHandler) {
-    addWaiter(() -> false, successHandler, failureHandler);
+    addWaiter(/* isReceipt= */ false, () -> false, successHandler, failureHandler);
   }
 
   /**
@@ -148,18 +155,54 @@ final class Sequencer {
    */
   void awaitSequencing(
       BooleanSupplier isSequenced, Runnable successHandler, Consumer<String> failureHandler) {
+    awaitWrites(/* isReceipt= */ false, isSequenced, successHandler, failureHandler);
+  }
+
+  /**
+   * Like {@link #awaitSequencing}, but the round may miss a change that needs no transaction, such
+   * as a new setting. It skips the check of the catalog if only harmless transactions have ended.
+   */
+  void awaitReceiptRound(
+      BooleanSupplier isSequenced, Runnable successHandler, Consumer<String> failureHandler) {
+    awaitWrites(/* isReceipt= */ true, isSequenced, successHandler, failureHandler);
+  }
+
+  /** Registers a transaction that has run only fencecache's own SQL, unless it is null. */
+  void addHarmlessId(long historyId, @Nullable String transactionId) {
+    if (transactionId != null && historyId == log.getHead().historyId()) {
+      harmlessIds.add(transactionId);
+      if (harmlessIds.size() > MAX_HARMLESS_ID_COUNT) {
+        harmlessIds.remove();
+      }
+    }
+  }
+
+  /** Returns a literal of the type {@code xid8[]}. */
+  String formatHarmlessIds() {
+    return "{" + String.join(",", harmlessIds) + "}";
+  }
+
+  private void awaitWrites(
+      boolean isReceipt,
+      BooleanSupplier isSequenced,
+      Runnable successHandler,
+      Consumer<String> failureHandler) {
     if (isSequenced.getAsBoolean()) {
       successHandler.run();
     } else {
       isIdle = false;
-      addWaiter(isSequenced, successHandler, failureHandler);
+      addWaiter(isReceipt, isSequenced, successHandler, failureHandler);
     }
   }
 
   private void addWaiter(
-      BooleanSupplier isSequenced, Runnable successHandler, Consumer<String> failureHandler) {
+      boolean isReceipt,
+      BooleanSupplier isSequenced,
+      Runnable successHandler,
+      Consumer<String> failureHandler) {
     // A round in flight may have taken its snapshot before the caller's writes were visible.
-    waiters.add(new Waiter(roundNumber + 1, isSequenced, successHandler, failureHandler));
+    waiters.add(
+        new Waiter(roundNumber + 1, isReceipt, isSequenced, successHandler, failureHandler));
     requestRound(Duration.ZERO);
   }
 
@@ -183,11 +226,15 @@ final class Sequencer {
     Cursor cursor = log.getCursor();
     boolean maySkip = isIdle;
     String knownState = idleState;
+    String ids =
+        !waiters.isEmpty() && waiters.stream().allMatch(Waiter::isReceipt)
+            ? formatHarmlessIds()
+            : "{}";
     executor.submitTask(
         connection ->
             maySkip
                 ? runRoundIfNeeded(connection, knownHead, cursor, knownState)
-                : runRound(connection, knownHead, cursor, null),
+                : runRound(connection, knownHead, cursor, null, ids),
         /* isProbeTask= */ true,
         this::finishRound,
         this::failRound);
@@ -202,12 +249,16 @@ final class Sequencer {
     return state != null && state.equals(knownState)
         ? new Round(
             null, knownHead.position(), List.of(), PrimaryStatus.decodeRow(rows.getFirst()), state)
-        : runRound(connection, knownHead, cursor, state);
+        : runRound(connection, knownHead, cursor, state, "{}");
   }
 
   /** Runs on a JDBC thread. */
   private Round runRound(
-      Connection connection, LogPosition knownHead, Cursor cursor, @Nullable String earlierState)
+      Connection connection,
+      LogPosition knownHead,
+      Cursor cursor,
+      @Nullable String earlierState,
+      String ids)
       throws SQLException {
     List<List<Row>> results =
         Sql.runStatements(
@@ -216,6 +267,7 @@ final class Sequencer {
             knownHead.historyId(),
             knownHead.position(),
             versionBase,
+            ids,
             cursor.position(),
             cursor.lastWrite());
     results = results.subList(APPEND_RESULT_COUNT, results.size());
@@ -272,6 +324,7 @@ final class Sequencer {
     idleState = isIdle ? round.idleState : null;
     if (round.newLog != null) {
       log = round.newLog;
+      harmlessIds.clear();
       listener.onNewLog(log.getHead());
     }
     for (Page page : round.pages) {

@@ -31,7 +31,8 @@ class PendingCommitTest {
       long otherHistoryId = sequencer.getLog().getHead().historyId() + 1;
 
       commit.handleResult(
-          new Result(outcome, new long[] {2}, new long[] {2}, true, null, null, otherHistoryId));
+          new Result(
+              outcome, new long[] {2}, new long[] {2}, true, null, null, otherHistoryId, null));
 
       assertThat(outcomes).containsExactly("INDETERMINATE");
     }

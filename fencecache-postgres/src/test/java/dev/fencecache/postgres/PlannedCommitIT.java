@@ -9,6 +9,7 @@ import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.postgres.CommitStatement.Request;
 import dev.fencecache.postgres.CommitStatement.Result;
+import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.TableCatalog;
 import java.sql.Connection;
@@ -106,6 +107,39 @@ class PlannedCommitIT extends PostgresFixture {
 
     assertThat(attempt).failsWithin(Duration.ofMinutes(1));
     assertThat(queryLong(connection, "SELECT price FROM product WHERE id = 1")).isEqualTo(12);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void findsMigrationThatEndsBetweenHarmlessCommits(boolean isOpenAtFirstRound) throws Exception {
+    runSql("CREATE TABLE seller (id integer PRIMARY KEY)");
+    installTable("seller");
+    origin.probe();
+    closeResource(origin);
+    Connection migration = beginTransaction(isOpenAtFirstRound ? "TRUNCATE seller" : "SELECT");
+    String firstId = tryApply(createWrite("product:1", "{\"price\":1}")).harmlessId();
+    assertThat(appendBatch(firstId).getStrings("changed_prefixes")).isEmpty();
+    if (!isOpenAtFirstRound) {
+      Sql.runStatements(migration, "TRUNCATE seller");
+    }
+    migration.commit();
+
+    String secondId = tryApply(createWrite("product:1", "{\"price\":2}")).harmlessId();
+
+    assertThat(appendBatch(firstId + "," + secondId).getStrings("changed_prefixes"))
+        .containsExactly("seller:");
+  }
+
+  private Row appendBatch(String harmlessIds) throws SQLException {
+    return Sql.queryRow(
+        session,
+        Sql.wrapInTransaction(
+            """
+            SELECT appended.changed_prefixes
+              FROM (SELECT * FROM fencecache.batch ORDER BY position DESC LIMIT 1) head,
+                   fencecache.append_batch(head.history_id, head.position, 0, ?::xid8[]) appended
+            """),
+        "{" + harmlessIds + "}");
   }
 
   private Result tryApply(Write write) throws SQLException {

@@ -519,7 +519,9 @@ BEGIN
                          pg_trigger}'::regclass[]) catalog_id
      WHERE pg_stat_get_xact_tuples_inserted(catalog_id) + pg_stat_get_xact_tuples_updated(catalog_id)
            + pg_stat_get_xact_tuples_deleted(catalog_id) > 0) THEN
-    RETURN QUERY SELECT key_prefix FROM fencecache.cached_table WHERE fingerprint <> fencecache.list_facts(key_prefix);
+    RETURN QUERY
+      SELECT prefix FROM unnest((fencecache.list_unverified_prefixes()).prefixes) prefix
+       WHERE (SELECT fingerprint FROM fencecache.cached_table WHERE key_prefix = prefix) <> fencecache.list_facts(prefix);
   END IF;
 END $$;
 

@@ -47,11 +47,30 @@ BEGIN
                       WHERE key_prefix = ANY (omitted_prefixes) AND unrecorded_writers <> '{}')));
 END $$;
 
+-- Whether a round would find no migration or bulk write, because the last batch had none and every
+-- transaction that has ended between its snapshot and this one is its round or in harmless_ids.
+CREATE OR REPLACE FUNCTION fencecache.has_only_harmless_commits(later_snapshot pg_snapshot, harmless_ids xid8[])
+RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM (SELECT xmin AS round_id, snapshot, changed_prefixes, is_every_key,
+                        pg_snapshot_xmax(snapshot)::text::bigint AS first_id,
+                        pg_snapshot_xmax(later_snapshot)::text::bigint AS end_id
+                   FROM fencecache.batch ORDER BY position DESC LIMIT 1) head
+     WHERE changed_prefixes = '{}' AND NOT is_every_key AND NOT EXISTS (TABLE fencecache.bulk_write)
+       AND CASE WHEN end_id - first_id BETWEEN 0 AND cardinality(harmless_ids) + 1 THEN
+             NOT EXISTS (
+               SELECT FROM (SELECT pg_snapshot_xip(snapshot)
+                            UNION ALL SELECT generate_series(first_id, end_id - 1)::text::xid8) candidates (id)
+                WHERE pg_visible_in_snapshot(id, later_snapshot) AND id <> ALL (harmless_ids) AND id::xid <> round_id)
+             AND fencecache.has_current_history() END);
+END $$;
+
 -- Gives a position to every visible write and returns the last batch. The commit flushes the WAL,
 -- so those writes are durable even if their own commits were asynchronous. The parameters are those
--- of assign_history. Needs READ COMMITTED.
+-- of assign_history and has_only_harmless_commits. Needs READ COMMITTED.
 CREATE OR REPLACE FUNCTION fencecache.append_batch(
-  known_history_id bigint, known_position bigint, known_version_base bigint = 0)
+  known_history_id bigint, known_position bigint, known_version_base bigint = 0, harmless_ids xid8[] = '{}')
 RETURNS fencecache.batch LANGUAGE plpgsql SET enable_sort = off SET jit = off AS $$
 DECLARE
   max_page_count CONSTANT integer := 400;
@@ -60,18 +79,27 @@ DECLARE
   head fencecache.batch;
   appended fencecache.batch;
   write_count integer;
+  needs_check boolean := true;
 BEGIN
   PERFORM fencecache.lock_log(), set_config('synchronous_commit', 'local', true);
   -- REINDEX would deadlock with a later upgrade of the read lock.
   LOCK fencecache.batch IN ROW EXCLUSIVE MODE;
   SELECT * INTO head FROM fencecache.batch ORDER BY position DESC LIMIT 1;
-  PERFORM fencecache.record_schema_changes(head);
-  SELECT coalesce(head.position, 0) + 1, head.history_id, false, pg_current_snapshot(), '{}', '{}'
-    INTO appended.position, appended.history_id, appended.is_every_key, appended.snapshot,
-         appended.changed_prefixes, appended.causes;
+  IF harmless_ids <> '{}' AND (known_history_id, known_position) = (head.history_id, head.position) THEN
+    SELECT snapshot, NOT fencecache.has_only_harmless_commits(snapshot, harmless_ids)
+      INTO appended.snapshot, needs_check FROM pg_current_snapshot() snapshot
+     WHERE set_config('fencecache.is_own_write', 'on', true) = 'on';
+  END IF;
+  IF needs_check THEN
+    PERFORM fencecache.record_schema_changes(head);
+    appended.snapshot := (SELECT pg_current_snapshot());
+  END IF;
+  SELECT coalesce(head.position, 0) + 1, head.history_id, false, '{}', '{}'
+    INTO appended.position, appended.history_id, appended.is_every_key, appended.changed_prefixes, appended.causes;
   -- The snapshot must follow each rise of versions. It also precedes a check that finds no change,
   -- so that no write gets an earlier position than a migration before it.
   FOR check_count IN 1 .. max_check_count LOOP
+    EXIT WHEN NOT needs_check;
     SELECT array_agg(prefix) AS prefixes, array_agg(cause) AS causes INTO changes
       FROM fencecache.record_changes();
     EXIT WHEN changes.prefixes IS NULL;

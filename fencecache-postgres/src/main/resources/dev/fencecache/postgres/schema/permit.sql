@@ -1,12 +1,18 @@
 -- A permit is a draw of the sequence write_number. A key's edit number is the highest among its
 -- writes, each of which has its permit's number or else its write number.
 
-CREATE OR REPLACE FUNCTION fencecache.draw_permits(
-  permit_count integer, OUT history_id bigint, OUT numbers bigint[]) LANGUAGE plpgsql AS $$
+-- A permit ends with its history, so a draw need not be durable. With harmless_ids, there is no row if
+-- the next round could expire the permits.
+CREATE OR REPLACE FUNCTION fencecache.draw_permits(permit_count integer, harmless_ids xid8[] = NULL)
+RETURNS TABLE (history_id bigint, numbers bigint[], harmless_id text) LANGUAGE plpgsql AS $$
 BEGIN
-  -- A permit ends with its history, so a draw need not be durable.
-  SELECT id INTO STRICT history_id FROM fencecache.history;
-  numbers := ARRAY(SELECT nextval('fencecache.write_number') FROM generate_series(1, permit_count));
+  SELECT id, ARRAY(SELECT nextval('fencecache.write_number') FROM generate_series(1, permit_count))
+    INTO history_id, numbers FROM fencecache.history
+   WHERE harmless_ids IS NULL OR fencecache.has_only_harmless_commits(pg_current_snapshot(), harmless_ids);
+  IF FOUND THEN
+    harmless_id := pg_current_xact_id_if_assigned();
+    RETURN NEXT;
+  END IF;
 END $$;
 
 -- Returns the transactions that their permits do not allow. Before the writes, this decides the outcome.

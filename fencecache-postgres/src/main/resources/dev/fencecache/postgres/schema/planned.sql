@@ -113,7 +113,7 @@ END $$;
 CREATE OR REPLACE FUNCTION fencecache.finish_planned_write(
   w fencecache.api_write, plan fencecache.write_plan, known_definition_id uuid, max_key_count integer)
 RETURNS TABLE (outcome text, write_ids bigint[], versions bigint[], has_same_values boolean, detail text,
-               keys text[], table_markers text, has_unrecorded_keys boolean, history_id bigint)
+               keys text[], table_markers text, has_unrecorded_keys boolean, history_id bigint, harmless_id text)
 LANGUAGE plpgsql AS $$
 DECLARE
   own_key CONSTANT text := w.key_prefix || w.primary_key;
@@ -181,11 +181,12 @@ BEGIN
   RETURNING 'APPLIED', r.write_ids, r.versions, own.keys, (SELECT id FROM fencecache.history),
             current_setting('fencecache.planned_result') = 'exact' AND own.write_count = 1,
             concat(current_setting('fencecache.table_markers', true)),
+            CASE WHEN NOT plan.runs_user_code THEN pg_current_xact_id()::text END,
             concat(set_config('DateStyle', 'ISO', true),  -- The driver depends on it.
                    -- The round that precedes the receipt flushes this commit too.
                    fencecache.set_commit_durability(
                      CASE WHEN current_setting('synchronous_standby_names') = '' THEN 'off' END))
-       INTO outcome, write_ids, versions, keys, history_id, has_same_values, table_markers, setting;
+       INTO outcome, write_ids, versions, keys, history_id, has_same_values, table_markers, harmless_id, setting;
   IF NOT FOUND THEN
     RAISE SQLSTATE '40F01' USING MESSAGE = 'the planned write is refused, or its row or table has changed';
   END IF;
