@@ -49,10 +49,11 @@ public final class Gateway {
             ? settings.threadCount()
             : Math.min(MAX_DEFAULT_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
     if (loopCount > 1) {
-      for (NettyRuntime loop : runtime.createLoops(loopCount).subList(1, loopCount)) {
+      List<NettyRuntime> loops = runtime.createLoops(loopCount);
+      for (NettyRuntime loop : loops.subList(1, loopCount)) {
         addLoop(loop, new ForwardingClient(client, runtime, loop));
       }
-      var balancer = new LoopBalancer(totals, Math.max(1, settings.threadCount()));
+      var balancer = new LoopBalancer(totals, loops, Math.max(1, settings.threadCount()));
       scheduleRepeating(runtime, LoopBalancer.INTERVAL, balancer::balanceConnections);
     }
   }

@@ -11,7 +11,6 @@ import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Timer;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.netty.channel.SingleThreadIoEventLoop;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -49,7 +48,7 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
   final int loopIndex;
   final ConnectionSet connections;
   final ReusingAllocator allocator = new ReusingAllocator();
-  private final SingleThreadIoEventLoop eventLoop;
+  private final MeasuredEventLoop eventLoop;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final AtomicInteger adoptedCount = new AtomicInteger();
   private volatile List<NettyRuntime> workers = List.of();
@@ -239,6 +238,14 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
     if (!eventLoop.isShutdown()) {
       eventLoop.executeAfterEventLoopIteration(task);
     }
+  }
+
+  /**
+   * Returns the elapsed time that the event loop has spent on I/O and tasks since the previous
+   * call, including its waits for a CPU. The first call starts the measurement. Thread-safe.
+   */
+  public long takeBusyNanos() {
+    return eventLoop.takeBusyNanos();
   }
 
   public EventLoop getEventLoop() {

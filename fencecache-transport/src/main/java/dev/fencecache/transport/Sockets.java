@@ -4,7 +4,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
-import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -17,7 +16,6 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.net.SocketAddress;
 import java.net.UnixDomainSocketAddress;
 
@@ -34,13 +32,10 @@ final class Sockets {
 
   private Sockets() {}
 
-  static SingleThreadIoEventLoop createEventLoop(String threadName) {
-    return new SingleThreadIoEventLoop(
-        null,
+  static MeasuredEventLoop createEventLoop(String threadName) {
+    return new MeasuredEventLoop(
         new DefaultThreadFactory(threadName, true),
         USES_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
-        Integer.MAX_VALUE,
-        RejectedExecutionHandlers.reject(),
         TASK_QUANTUM_MILLIS);
   }
 

@@ -1,12 +1,10 @@
 package dev.fencecache.gateway.connection;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
+import dev.fencecache.transport.NettyRuntime;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * Moves active connections to the event loops that a {@link LoopScaler} selects. Confined to one
@@ -16,31 +14,22 @@ public final class LoopBalancer {
   /** The interval at which {@link #balanceConnections} must be called. */
   public static final Duration INTERVAL = Duration.ofMillis(50);
 
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-
   private final ConnectionTotals totals;
   private final List<ConnectionRegistry> registries;
   private final LoopScaler scaler;
-  private final long[] threadIds;
-  private final long[] cpuNanos;
+  private final List<NettyRuntime> loops;
   private long sampledAtNanos = System.nanoTime();
 
-  /** Balances the loops of {@code totals}, of which at least {@code minLoopCount} are in use. */
-  public LoopBalancer(ConnectionTotals totals, int minLoopCount) {
+  /**
+   * Balances {@code loops}, which are those of {@code totals}, of which at least {@code
+   * minLoopCount} are in use.
+   */
+  public LoopBalancer(ConnectionTotals totals, List<NettyRuntime> loops, int minLoopCount) {
     this.totals = totals;
     registries = List.copyOf(totals.getRegistries());
     scaler = new LoopScaler(minLoopCount, registries.size());
-    threadIds =
-        registries.stream()
-            .mapToLong(
-                registry ->
-                    registry
-                        .getEventLoop()
-                        .submit(() -> Thread.currentThread().threadId())
-                        .syncUninterruptibly()
-                        .getNow())
-            .toArray();
-    cpuNanos = LongStream.of(threadIds).map(THREADS::getThreadCpuTime).toArray();
+    this.loops = loops;
+    loops.forEach(NettyRuntime::takeBusyNanos);
     totals.getMetrics().registerGauge("gateway_active_threads", totals::getActiveLoopCount);
   }
 
@@ -71,14 +60,10 @@ public final class LoopBalancer {
 
   private double[] measureUtilizations() {
     long nowNanos = System.nanoTime();
-    double[] utilizations = new double[threadIds.length];
-    for (int index = 0; index < threadIds.length; index++) {
-      long nanos = THREADS.getThreadCpuTime(threadIds[index]);
-      utilizations[index] =
-          (double) (nanos - cpuNanos[index]) / Math.max(1, nowNanos - sampledAtNanos);
-      cpuNanos[index] = nanos;
-    }
+    double intervalNanos = (double) Math.max(1, nowNanos - sampledAtNanos);
     sampledAtNanos = nowNanos;
-    return utilizations;
+    return loops.stream()
+        .mapToDouble(loop -> Math.min(1, loop.takeBusyNanos() / intervalNanos))
+        .toArray();
   }
 }

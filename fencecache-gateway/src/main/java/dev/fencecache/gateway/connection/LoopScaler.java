@@ -30,7 +30,7 @@ final class LoopScaler {
     return loopCount;
   }
 
-  /** Adapts to each loop's share of a CPU since the previous sample. */
+  /** Adapts to each loop's busy share of the time since the previous sample. */
   void addSample(double[] utilizations) {
     DoubleSummaryStatistics load = Arrays.stream(utilizations).summaryStatistics();
     boolean busy = load.getMax() > MAX_UTILIZATION;
