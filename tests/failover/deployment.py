@@ -51,6 +51,7 @@ class Deployment:
             self.hosts[0], "init", f"--output={self.cluster.directory}", f"--postgres-url={urls[0]}",
             *(f"--postgres-replica-url={url}" for url in urls[1:]), f"--primary-hosts={','.join(addresses[:2])}",
             f"--replica-hosts={','.join(addresses[1:])}", f"--relay-hosts={other_address}",
+            *([] if self.patroni.is_strict else ["--asynchronous-standbys=never_promoted"]),
             f"--cache-hosts={other_address}", f"--gateway-hosts={other_address},{other_address}")
         config = json.loads(self.config_file.read_text())
         self.config_file.write_text(json.dumps({**config, "cache_threads": 1, "cache_memory": "64MiB"}))
