@@ -51,6 +51,10 @@ final class FakeNode implements ConnectionHandler {
 
   Duration replyDelay = Duration.ZERO;
   long maxPosition = Long.MAX_VALUE;
+
+  /** Whether a member of the primary group fronts a PostgreSQL standby. */
+  boolean hasStandby;
+
   boolean ignoresFloors;
   boolean omitsFences;
 
@@ -125,7 +129,8 @@ final class FakeNode implements ConnectionHandler {
       return serveCacheMessage(cacheMessage);
     }
     String id = process.getNodeId();
-    boolean replicaRead = id.startsWith("replica") && message instanceof OriginMessage.ReadRequest;
+    boolean replicaRead =
+        (id.startsWith("replica") || hasStandby) && message instanceof OriginMessage.ReadRequest;
     boolean origin = id.startsWith("replica") || id.startsWith("primary");
     if (origin && !replicaRead && !id.equals(cluster.primaryId)) {
       return createFailure(callId, ErrorCode.NOT_PRIMARY);

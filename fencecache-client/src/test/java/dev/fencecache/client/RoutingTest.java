@@ -97,6 +97,35 @@ class RoutingTest {
   }
 
   @Test
+  void readsFromFormerPrimaryInsteadOfPromotedReplicaUntilSwitchback() {
+    cluster.getNode("primary-1").hasStandby = true;
+    cluster.primaryId = "replica-1";
+    cluster.commitText(client, "a", "new");
+    cluster.advanceMillis(100);
+
+    assertThat(listOriginsOfMisses("promoted:")).containsExactly("primary-1", "replica-2");
+
+    cluster.primaryId = "primary-1";
+    cluster.commitText(client, "a", "new");
+    cluster.advanceMillis(100);
+
+    assertThat(listOriginsOfMisses("restored:")).containsExactly("replica-1", "replica-2");
+  }
+
+  private List<String> listOriginsOfMisses(String keyPrefix) {
+    for (int index = 0; index < 40; index++) {
+      cluster.readText(client, keyPrefix + index);
+    }
+    return cluster.listNodes(Role.PRIMARY_GROUP, Role.REPLICA).stream()
+        .filter(
+            origin ->
+                origin.listReceived(OriginMessage.ReadRequest.class).stream()
+                    .anyMatch(request -> request.keys().get(0).toString().startsWith(keyPrefix)))
+        .map(origin -> origin.process.getNodeId())
+        .toList();
+  }
+
+  @Test
   void refusesLocallyWhileOriginsAskForBackoff() {
     List<FakeNode> origins = cluster.listNodes(Role.REPLICA, Role.PRIMARY_GROUP);
     var overload = new RequestError(ErrorCode.OVERLOADED, "at capacity", 25, null, null);

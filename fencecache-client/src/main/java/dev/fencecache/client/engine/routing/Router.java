@@ -59,6 +59,9 @@ public final class Router {
   private volatile byte[][] uncachedPrefixes = {};
   private @Nullable Peer primary;
 
+  /** The replica whose PostgreSQL server was last seen as the primary. */
+  private @Nullable Member promotedReplica;
+
   public Router(
       NodeContext context,
       DeadlineQueue deadlines,
@@ -118,12 +121,8 @@ public final class Router {
     cacheNodes = placement.getCacheNodes().stream().map(this::connectPeer).toArray(Peer[]::new);
     batcher.setNodes(cacheNodes);
     zoneWarning = describeMissingZone();
-    replicas =
-        newMembership.getMembers(Role.REPLICA).stream()
-            .map(member -> new ReplicaState(connectPeer(member)))
-            .toList();
     cacheBaseline.setPeers(List.of(cacheNodes));
-    replicaBaseline.setPeers(replicas.stream().map(replica -> replica.peer).toList());
+    updateReplicas();
     locator.updateMembership(newMembership);
     reconnector.updateMembership(newMembership);
 
@@ -341,7 +340,30 @@ public final class Router {
     }
   }
 
+  /**
+   * After a failover of PostgreSQL, the first server is a standby once it has returned. Its origin,
+   * the first of the primary group, then takes the reads of the promoted replica.
+   */
+  private void updateReplicas() {
+    List<Member> group = membership.getMembers(Role.PRIMARY_GROUP);
+    replicas =
+        membership.getMembers(Role.REPLICA).stream()
+            .map(
+                member ->
+                    member.equals(promotedReplica) && !group.isEmpty() ? group.get(0) : member)
+            .map(member -> new ReplicaState(connectPeer(member)))
+            .toList();
+    replicaBaseline.setPeers(replicas.stream().map(replica -> replica.peer).toList());
+  }
+
   private void changePrimary(Member member) {
+    // The fallback origin, which is second in its group, can serve any server.
+    if (member.role() == Role.REPLICA
+        || (promotedReplica != null
+            && membership.getMembers(Role.PRIMARY_GROUP).indexOf(member) == 0)) {
+      promotedReplica = member.role() == Role.REPLICA ? member : null;
+      updateReplicas();
+    }
     replacePrimary(
         new Peer(
             context,
