@@ -5,7 +5,7 @@ import dev.fencecache.workload.log.Outcome;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 
 /**
@@ -28,7 +28,7 @@ public final class WorkerPool<C extends Closeable> {
   private record QueuedTask<C>(
       long queuedAtNanos, Task<C> task, Consumer<Outcome> failureHandler) {}
 
-  private final BlockingQueue<QueuedTask<C>> queue = new LinkedTransferQueue<>();
+  private final BlockingQueue<QueuedTask<C>> queue = new LinkedBlockingQueue<>();
   private final Connector<C> connector;
   private final long timeoutNanos;
   private final int requestsPerWorker;
