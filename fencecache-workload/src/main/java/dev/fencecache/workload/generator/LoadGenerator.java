@@ -23,6 +23,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /** Sends one client's schedule in an open loop: no request waits for an earlier one. */
@@ -41,7 +42,7 @@ public final class LoadGenerator {
   public static final String CALL_CPU_METRIC = "generator_call_cpu_nanos_total";
 
   // Reading a thread's CPU time is a system call.
-  private static final int CALLS_PER_CPU_SAMPLE = 16;
+  private static final int CALLS_PER_CPU_SAMPLE = 64;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   // A wake-up costs several times as much CPU as a request, so the requests that fall due within
@@ -58,6 +59,7 @@ public final class LoadGenerator {
   private final RunTime clock;
   private final SharedRing ring;
   private final RequestRecorder recorder;
+  private final CatchUpSender catchUpSender;
   private final Counter callCpuCounter;
   private final PriorityQueue<StreamSchedule> schedules =
       new PriorityQueue<>(Comparator.comparingLong(StreamSchedule::getNextMicros));
@@ -65,7 +67,6 @@ public final class LoadGenerator {
   private final List<Handover> ownHandovers = new CopyOnWriteArrayList<>();
   private volatile long latestSentMicros = Long.MIN_VALUE;
   private long scheduleStartMicros;
-  private long callCount;
 
   public LoadGenerator(
       Workload workload,
@@ -85,6 +86,11 @@ public final class LoadGenerator {
     this.ring = ring;
     this.callCpuCounter = metrics.getCounter(CALL_CPU_METRIC);
     this.recorder = new RequestRecorder(workload, clock, ring, metrics);
+    this.catchUpSender =
+        new CatchUpSender(
+            Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().daemon().name("generator").factory()),
+            request -> sendSampledRequest(request, clock.readMicros()));
   }
 
   /**
@@ -142,7 +148,9 @@ public final class LoadGenerator {
       while (!schedules.isEmpty() && schedules.element().getNextMicros() <= wakeMicros) {
         sendNextRequest(schedules.remove());
       }
-      boolean pending = recorder.expireRequests(wakeMicros);
+      catchUpSender.sendRemainingRequests();
+      boolean pending = catchUpSender.isBusy();
+      pending |= recorder.expireRequests(wakeMicros);
       if (!pending && wakeMicros >= workload.getEndMicros()) {
         return;
       }
@@ -159,15 +167,22 @@ public final class LoadGenerator {
     if (schedule.skipUntil(findResumeMicros(schedule.getNextMicros())) == 0) {
       Request request = schedule.takeRequest();
       latestSentMicros = request.scheduledMicros();
-      boolean sampled = ++callCount % CALLS_PER_CPU_SAMPLE == 0;
-      long startCpuNanos = sampled ? THREADS.getCurrentThreadCpuTime() : 0;
-      sendRequest(request, clock.readMicros());
-      if (sampled) {
-        callCpuCounter.add(
-            CALLS_PER_CPU_SAMPLE * (THREADS.getCurrentThreadCpuTime() - startCpuNanos));
+      long nowMicros = clock.readMicros();
+      if (!catchUpSender.offerRequest(request, nowMicros)) {
+        sendSampledRequest(request, nowMicros);
       }
     }
     enqueueSchedule(schedule);
+  }
+
+  private void sendSampledRequest(Request request, long startMicros) {
+    boolean sampled = request.scheduledMicros() % CALLS_PER_CPU_SAMPLE == 0;
+    long startCpuNanos = sampled ? THREADS.getCurrentThreadCpuTime() : 0;
+    sendRequest(request, startMicros);
+    if (sampled) {
+      callCpuCounter.add(
+          CALLS_PER_CPU_SAMPLE * (THREADS.getCurrentThreadCpuTime() - startCpuNanos));
+    }
   }
 
   /** A client does not send the requests of its pause or of its handover afterwards. */

@@ -20,7 +20,7 @@ public final class ThreadCounters {
   // The main thread, which sends the requests, has the name of the program.
   private static final Map<String, Pattern> THREAD_NAMES =
       Map.of(
-          GENERATOR_NANOS, Pattern.compile("java$|runner-input"),
+          GENERATOR_NANOS, Pattern.compile("java$|generator|runner-input"),
           COMPILER_NANOS, Pattern.compile("C[12] Compiler"),
           COLLECTOR_NANOS, Pattern.compile("Z[A-Z]|VM Thread|RuntimeWorker|GC Thread|G1 "));
 
