@@ -57,7 +57,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClientEngine {
   // A wake-up and a packet cost many times as much as a read (journal/open-loop-batching.md).
-  private static final Duration MAX_READ_DELAY = Duration.ofNanos(1_500_000);
+  private static final Duration MAX_READ_DELAY = Duration.ofMillis(2);
   private static final Duration MAX_COMMIT_DELAY = Duration.ofMillis(5);
 
   private final NodeContext context;

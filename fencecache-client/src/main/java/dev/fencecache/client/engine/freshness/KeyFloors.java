@@ -31,6 +31,8 @@ final class KeyFloors {
 
   // For a large table, a bit per key hash that has an entry. It fits in the processor's cache.
   private long @Nullable [] filter;
+  // Lets a prefetch compute its address without first waiting for the table's header.
+  private int indexMask;
   private int entryCount;
   private long baseFloor;
   private long highestEntryPosition;
@@ -74,10 +76,20 @@ final class KeyFloors {
         : SessionToken.summarize(historyId, tokenBaseFloor, listEntries(), stalenessFloor);
   }
 
-  /** Loads the key's entry into the processor's cache; the result is arbitrary. */
-  long prefetchEntry(long keyHash) {
+  /**
+   * Loads the entries of the key and its prefix into the processor's cache; the result is
+   * arbitrary.
+   */
+  long prefetchEntries(Key key) {
+    return highestEntryPosition <= baseFloor
+        ? 0
+        : prefetchEntry(key.getHash()) + prefetchEntry(key.computePrefixHash());
+  }
+
+  private long prefetchEntry(long keyHash) {
     long[] pairs = table;
-    return isFilteredOut(keyHash) ? 0 : pairs[(int) keyHash & (pairs.length - 2)];
+    int index = (int) keyHash & indexMask;
+    return index >= pairs.length || isFilteredOut(keyHash) ? 0 : pairs[index];
   }
 
   long getHighestFloor() {
@@ -128,6 +140,7 @@ final class KeyFloors {
       }
     }
     table = new long[2 * Math.max(MIN_CAPACITY, Integer.highestOneBit(retainedCount * 6))];
+    indexMask = table.length - 2;
     filter =
         table.length < MIN_FILTERED_TABLE_LENGTH
             ? null

@@ -75,7 +75,7 @@ public final class SessionState {
 
   /** Loads the key's floor into the processor's cache; the result is arbitrary. */
   public long prefetchFloor(Key key) {
-    return floors.prefetchEntry(key.getHash());
+    return lock.tryOptimisticRead() + floors.prefetchEntries(key);
   }
 
   /**

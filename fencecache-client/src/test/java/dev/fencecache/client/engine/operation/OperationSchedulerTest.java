@@ -7,6 +7,7 @@ import dev.fencecache.client.engine.freshness.Prober;
 import dev.fencecache.client.engine.freshness.SessionState;
 import dev.fencecache.client.engine.loop.DeadlineQueue;
 import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.simulatedruntime.SimulatedNetwork;
@@ -14,6 +15,8 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -83,21 +86,47 @@ class OperationSchedulerTest {
     assertThat(maxWaitNanos).isZero();
   }
 
+  @Test
+  void refusesSoonerAfterTheBacklogHasReachedItsLimitUntilTheOverloadEnds() {
+    assertThat(isRefusedBehindBacklog(Duration.ofMillis(100))).isFalse();
+    assertThat(isRefusedBehindBacklog(Duration.ofMillis(300))).isTrue();
+    assertThat(isRefusedBehindBacklog(Duration.ofMillis(10))).isTrue();
+    assertThat(isRefusedBehindBacklog(Duration.ofMillis(1))).isFalse();
+
+    network.runFor(Duration.ofMillis(300));
+
+    assertThat(isRefusedBehindBacklog(Duration.ofMillis(100))).isFalse();
+  }
+
+  /** Submits a call while more than a chunk of calls with {@code age} is waiting. */
+  private boolean isRefusedBehindBacklog(Duration age) {
+    callerMayWait = false;
+    long startedAtNanos = context.getClock().readNanos() - age.toNanos();
+    scheduler.queue.submit(
+        Stream.generate(() -> new RecordedCall(startedAtNanos)).limit(1000).toList());
+    var call = new RecordedCall(context.getClock().readNanos());
+    context.execute(() -> scheduler.queue.submit(List.of(call)));
+    network.runFor(MAX_DELAY);
+    return call.failure instanceof OverloadedException;
+  }
+
   private void submitCalls(int count, Runnable afterEach) {
     for (int index = 0; index < count; index++) {
       waitingCount++;
-      scheduler.queue.submit(List.of(new RecordedCall()));
+      scheduler.queue.submit(List.of(new RecordedCall(context.getClock().readNanos())));
       afterEach.run();
       network.runFor(CALL_INTERVAL);
     }
   }
 
   private final class RecordedCall extends Operation {
-    RecordedCall() {
+    @Nullable FenceCacheException failure;
+
+    RecordedCall(long startedAtNanos) {
       super(
           OperationSchedulerTest.this.scheduler,
           OperationSchedulerTest.this.session,
-          context.getClock().readNanos(),
+          startedAtNanos,
           0);
     }
 
@@ -119,7 +148,7 @@ class OperationSchedulerTest {
 
     @Override
     protected void deliverFailure(FenceCacheException error) {
-      throw error;
+      failure = error;
     }
   }
 }
