@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.read.ReadOutcome;
+import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.OriginMessage;
+import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.server.cache.CacheSettings;
 import dev.fencecache.server.cache.entries.MemoryAllocator;
 import dev.fencecache.simulator.TrafficMeter.Transmission;
@@ -14,6 +16,7 @@ import dev.fencecache.simulator.cluster.CheckedSession;
 import dev.fencecache.simulator.cluster.SimulatedClient;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +46,37 @@ class LargeHotKeyTest {
 
     assertThat(scenario.reader.isIdle()).isTrue();
     assertThat(meter.countMessages(sent -> sent.type() == CacheMessage.Hit.class)).isOne();
+  }
+
+  /** One read a millisecond with a round trip of 50 ms would otherwise have 50 transfers queued. */
+  @Test
+  void sharesTransfersOfAValueOfTensOfKibibytesWithoutANearCache() {
+    var uncached =
+        new Scenario(
+            Plans.createWithSmallClients(4, 3)
+                .withCache(CacheSettings.of(4 << 20).withAllocator(MemoryAllocator.HEAP))
+                .withoutNearCache());
+    uncached.commitValue("v".repeat(30 * 1024));
+    uncached.runMillis(100);
+    for (String id : uncached.cluster.getNodeIds(Role.CACHE)) {
+      uncached
+          .cluster
+          .findProcess(id)
+          .orElseThrow()
+          .setFaults(new InjectedFaults(Set.of(), 50, 0, 0, InjectedFaults.UNTHROTTLED));
+    }
+    uncached.generateReads(1000, 1, () -> Scenario.KEY);
+    var meter = new TrafficMeter(uncached.cluster);
+
+    for (int index = 0; index < 1000; index++) {
+      startRead(uncached.reader);
+      uncached.runMillis(1);
+    }
+    uncached.runMillis(200);
+
+    assertThat(uncached.reader.isIdle()).isTrue();
+    assertThat(meter.countMessages(sent -> sent.type() == CacheMessage.Hit.class))
+        .isBetween(10L, 60L);
   }
 
   @Test

@@ -4,14 +4,19 @@ import dev.fencecache.core.data.Key;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers which keys had large values, so that their reads go straight to the connection for
- * large values. A forgotten key costs one more round trip. Confined to the event loop.
+ * Remembers which keys had large values. A key can be forgotten at any time. Confined to the event
+ * loop.
  */
 public final class LargeKeys {
-  private static final int CAPACITY = 32_768;
+  private final int capacity;
 
   // Indexed by key hash. Null until the first large value.
   private int @Nullable [] fingerprints;
+
+  /** {@code capacity} must be a power of two. */
+  LargeKeys(int capacity) {
+    this.capacity = capacity;
+  }
 
   boolean containsKey(Key key) {
     return fingerprints != null && fingerprints[getIndex(key)] == getFingerprint(key);
@@ -19,7 +24,7 @@ public final class LargeKeys {
 
   public void addKey(Key key) {
     if (fingerprints == null) {
-      fingerprints = new int[CAPACITY];
+      fingerprints = new int[capacity];
     }
     fingerprints[getIndex(key)] = getFingerprint(key);
   }
@@ -30,8 +35,8 @@ public final class LargeKeys {
     }
   }
 
-  private static int getIndex(Key key) {
-    return (int) key.getHash() & (CAPACITY - 1);
+  private int getIndex(Key key) {
+    return (int) key.getHash() & (capacity - 1);
   }
 
   private static int getFingerprint(Key key) {

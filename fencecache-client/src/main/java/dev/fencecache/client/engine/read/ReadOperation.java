@@ -46,6 +46,8 @@ final class ReadOperation extends RoutedOperation {
   /** After this many rejected answers the primary is asked, whose answer cannot be outdated. */
   private static final int MAX_REJECTION_COUNT = 3;
 
+  private static final int MIN_MEDIUM_VALUE_BYTES = 8 * 1024;
+
   private final Reader reader;
   private final ReadRequirement requirement;
   private final ReadCallback callback;
@@ -201,7 +203,12 @@ final class ReadOperation extends RoutedOperation {
   private void sendGet(Peer target, LogPosition floor, ReadPriority priority) {
     if (reader.largeKeys.containsKey(key)) {
       sendLargeGet(target, floor, priority);
-    } else if (isFirstAttempt()) {
+      return;
+    }
+    if (reader.mediumKeys.containsKey(key)) {
+      tryBecomeLeader();
+    }
+    if (isFirstAttempt()) {
       router
           .getBatcher()
           .sendRead(
@@ -219,10 +226,14 @@ final class ReadOperation extends RoutedOperation {
   }
 
   private void sendLargeGet(Peer target, LogPosition floor, ReadPriority priority) {
+    tryBecomeLeader();
+    target.sendLargeCall(new GetCall(reader, this, target, target, floor, priority));
+  }
+
+  private void tryBecomeLeader() {
     if (reader.leadingReads.putIfAbsent(key, this) == null) {
       leading = true;
     }
-    target.sendLargeCall(new GetCall(reader, this, target, target, floor, priority));
   }
 
   /** A read that has rejected an answer must send its own floor. */
@@ -428,6 +439,11 @@ final class ReadOperation extends RoutedOperation {
   }
 
   void handleHit(Answer answer, Peer cacheNode) {
+    if (answer.value() != null && answer.value().length >= MIN_MEDIUM_VALUE_BYTES) {
+      reader.mediumKeys.addKey(key);
+    } else if (leading) {
+      reader.mediumKeys.removeKey(key);
+    }
     reader.fences.recordHit(answer);
     pendingAttemptCount--;
     offerAnswer(answer, cacheNode);

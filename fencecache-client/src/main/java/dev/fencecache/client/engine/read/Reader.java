@@ -37,7 +37,10 @@ public final class Reader {
   final Revalidator revalidator;
   final BypassReads bypassReads;
   final FenceReader fences;
-  final LargeKeys largeKeys = new LargeKeys();
+  // Their reads go straight to the connection for large values, which saves a round trip.
+  final LargeKeys largeKeys = new LargeKeys(32_768);
+  // Too small for that connection, but a hot one could fill a link. Their reads share a transfer.
+  final LargeKeys mediumKeys = new LargeKeys(256);
   // The read that is transferring each large value.
   final Map<Key, ReadOperation> leadingReads = new HashMap<>();
   final RefusalRate refusalRate = new RefusalRate();
