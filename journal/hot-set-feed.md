@@ -1,5 +1,7 @@
 # The hot-set feed
 
+The exchange among the nodes has since been replaced by [a tree](feed-tree.md).
+
 ## Problem
 
 With 100 clients of 4,000 keys/s on 117 machines, a third of the keys were local in `sale`. Edits follow the reads, so a key is written three times for each read by one client. An invalidated entry was invalid again before its next use, and clients dropped the relay stream because it had six records per read. Every remote read costs about 2.5 packets, and a packet about 70 µs at each end of that network's tunnel.

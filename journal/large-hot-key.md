@@ -35,3 +35,7 @@ On one busy machine, with four nodes, three clients and 400 reads/s of the 1 MiB
 ## Cost
 
 Other clients see an edit of such a value up to clients × size / 40 MB/s later, and at most 3 s. Beyond about 115 clients of 1 MiB, the traffic grows again, by one transfer per client every 3 s.
+
+## Values of tens of KiB
+
+Without a near cache, each read of a value up to 32 KiB had its own transfer, so a hot one filled its node's link and every other reply queued behind it. A client now remembers 256 keys whose last value had at least 8 KiB, and their concurrent reads share one transfer. A link then holds one value per client and copy. For 100 clients and 30 KiB that is 25 ms at 120 MB/s, by calculation; no real link was filled.

@@ -1,0 +1,44 @@
+# Batching only for callers that do not wait
+
+## Problem
+
+The sale on 12 nodes took 20 cores at 400,000 reads/s and 24.5 at three times that. Nearly every remote read had its own packet and woke two processes. The store spent about 10 ms of CPU per log entry in its three members, and wrote 100 to 200 entries a second whatever the rate.
+
+A short wait fills packets and entries. But a caller that waits for each reply loses throughput in proportion, which is why [earlier delays](batch-delay.md) began only in congestion.
+
+## Options
+
+| How to recognize callers that lose nothing | Assessment |
+|---|---|
+| Requests keep arriving through the window | The store's rule. Writers' own batches end the window early, and on a network with a round trip of 1 ms a closed loop looks the same. |
+| The number of calls in progress varies | Not built. It varies with think time too. |
+| The arrival rate is the same with the delay as without | Chosen (`OpenLoopDetector`). It measures the loss itself, and serves both the client and the store. |
+
+That test does not protect a request that makes twenty reads in turn. So a caller that blocks ends the delay, and a call made on the event loop is never delayed. The gateway cannot see whether its callers block, and delays nothing.
+
+| Who waits | At most | From |
+|---|---|---|
+| An asynchronous Java read that leaves the process | 2 ms | 2,000 calls/s |
+| An asynchronous Java commit | 5 ms | 800 calls/s |
+| Commits, probes and permits at the store's leader | 20 ms instead of 10 | 400 commits/s |
+
+## Result
+
+`sale_capacity.json` with TLS on a 32-vCPU AMD EPYC VM, one run each. f9cf006c waits 1.5 ms for reads. It also has the [feed tree](feed-tree.md) and the reuse of dead records in the cache node, so the gains of the three are not separated.
+
+| Reads/s | 2121c4d: on time, cores | f9cf006c |
+|---|---|---|
+| 400,000 | 99.989%, 20.0 | 99.997%, 15.4 |
+| 1,200,000 | 99.863%, 24.5 | 99.989%, 21.9 |
+| 1,800,000 | | 99.915%, 24.2 |
+| 2,400,000 | | 92.9%, 26.4 |
+| 3,600,000 | | 6.4%, 30.2 |
+
+The median commit took 30 ms instead of 20. With 80 nodes at scale 0.1, where only the store waits, its members took 0.9 cores instead of 1.8, and the median commit 15 ms instead of 7.
+
+From 2.4 million reads/s the generator's one thread was the limit: its own p99 lateness was 27 ms, of a total of 32.
+
+## What did not matter
+
+- **A wrong guess from a profile.** One compiled method had a fifth of a client's samples in `ListItr.next`, and in another run in `SubmissionQueue.submit`. The sampled addresses showed ordinary cache misses, led by the header and the entry of a session's table of floors. Those loads now overlap. That change was not timed by itself.
+- **Fewer event loops per node.** The 12 nodes already had one each.
