@@ -1,0 +1,48 @@
+# Placing keys in zones
+
+Without zones, 73% of the bytes crossed zones, and with 80 nodes a tenth of the keys had both copies in one zone. A full copy in each zone needs 4.5 times the table in memory, and the budget is 3.
+
+Both designs below give each slot one node in every zone, and a client reads from its own zone's. They differ in where a miss goes.
+
+| Design | A miss in the client's zone | Commit |
+|---|---|---|
+| Each zone caches what it reads | Goes to the zone's replica | cafa09a0 |
+| **An owner for each key, and further copies by popularity** | Goes to the owner, and only its miss to the zone's replica | cc4ceb00 |
+
+## Measurements
+
+`marketplace.json` on PostgreSQL with 6 cache nodes, 6 clients and 3 replicas, at scale 0.02 for Zipf 0.99 and 0.01 for the others. The exponent applies to the reads. The figures are from 30 s of the phase `sale`, after 100 s of it, and from one run each on busy cores. The peak is from `replica_lag`.
+
+| Zipf | Design | Database reads per 1,000 keys | Peak at the primary, as a share of its capacity | Bytes across zones between clients and cache nodes |
+|---|---|---|---|---|
+| 0.8 | No zones | 60 | 49% | |
+| | Each zone | 153 | 80% | 0.4% |
+| | Owner | 67 | 48% | 13.0% |
+| 0.99 | No zones | 53 | 37% | |
+| | Each zone | 116 | 54% | 1.1% |
+| | Owner | 52 | 37% | 8.7% |
+| 1.2 | No zones | 38 | 27% | |
+| | Each zone | 76 | 49% | 0.4% |
+| | Owner | 39 | 31% | 6.0% |
+
+Nearly all misses follow a write, and not an eviction. Independent zones pay for each write up to three times, which is 2.0 to 2.5 times the database reads against a limit of 2. While the replicas lag, those reads move to the primary. So the owner stays, and the other design is removed. Where traffic between zones is dear and replicas are cheap, independent zones would cost less. That did not justify a switch that gives up the primary's headroom.
+
+The owner's bytes are higher while the zones' copies are new, because each zone fetches each row once: 18% after 45 s, against 8.7% after 100 s.
+
+## How a client fills from the owner
+
+| Option | Why not, or why |
+|---|---|
+| The zone's node asks the owner | Every node would keep a connection to two thirds of the others, and a miss at both would take a further hop back to the client. |
+| The client copies an ordinary hit | Clients are not trusted, and a fill needs a signature. |
+| **The owner signs the hit** | Cache nodes have the signing secret already. The fill then passes the same checks as an origin's, so the proof is unchanged. |
+
+## Passing over slow nodes
+
+A node's cost was its latency over the 90th percentile of all calls. Once a tenth of the calls went to slow nodes, the percentile rose to their latency, and they counted as normal. A third of the nodes is always over a tenth. The reference is now the fastest quarter of the nodes, however many calls each gets, and an outlier's calls no longer move the percentile. With a third of the nodes slowed gradually to 30 ms, `ZoneTest` has over 99.5% of reads on time, and 67% to 69% without that rule.
+
+A replica becomes an outlier only through pings. Its calls include the database's time, so one ping would make it the reference for all others while the database is uniformly slow.
+
+## A change of zones closes no connection
+
+`Member.equals` used to include the zone. Adding zones to a running cluster would then have closed every connection, including those with commits in progress. It now compares only the id, role and address. Each zone is assigned by itself, so draining one moves no copy in the others.
