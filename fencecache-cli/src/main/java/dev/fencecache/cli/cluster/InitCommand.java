@@ -1,7 +1,6 @@
 package dev.fencecache.cli.cluster;
 
 import dev.fencecache.cli.common.Console;
-import dev.fencecache.core.cluster.Location;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.ClusterDirectory;
 import dev.fencecache.launcher.LocalCluster;
@@ -17,15 +16,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -122,14 +117,10 @@ public final class InitCommand implements Runnable {
   public void run() {
     Path configFile = outputDirectory.resolve(ConfigFile.DEFAULT_NAME);
     Topology topology = clusterOptions.overrideTopology(Topology.fromCounts(this::countNodes));
-    var portsByHost = new HashMap<String, Iterator<Integer>>();
     List<MemberConfig> members =
-        assignZones(
-            topology.createMembers(
-                role -> hostsByRole.getOrDefault(role, sharedHosts),
-                host ->
-                    portsByHost.computeIfAbsent(
-                        host, _ -> IntStream.iterate(firstPort, port -> port + 1).iterator())));
+        new HostLayout(sharedHosts, hostsByRole, zones)
+            .createMembers(
+                topology, firstPort, !clusterOptions.getPostgresOptions().listUrls().isEmpty());
     ClusterConfig config =
         clusterOptions
             .overrideSettings(ClusterConfig.builder())
@@ -153,38 +144,6 @@ public final class InitCommand implements Runnable {
     }
     ZoneCheck.listWarnings(config)
         .forEach(warning -> console.getErr().println("warning: " + warning));
-  }
-
-  /** Gives each member its host's zone. On loopback, each role's nodes take the zones in turn. */
-  private List<MemberConfig> assignZones(List<MemberConfig> members) {
-    if (zones.isEmpty()) {
-      return members;
-    }
-    zones.forEach(Location::ofZone);
-    if (Set.copyOf(zones).size() < zones.size()) {
-      throw new IllegalArgumentException(
-          "--zones="
-              + String.join(",", zones)
-              + " names a zone twice; list each once, and order the hosts so that they take the zones in turn");
-    }
-    var zonesByHost = new HashMap<String, String>();
-    for (List<String> hosts :
-        Stream.concat(Stream.of(sharedHosts), hostsByRole.values().stream()).toList()) {
-      for (int index = 0; index < hosts.size(); index++) {
-        zonesByHost.putIfAbsent(hosts.get(index), zones.get(index % zones.size()));
-      }
-    }
-    var counts = new EnumMap<Role, Integer>(Role.class);
-    var result = new ArrayList<MemberConfig>();
-    for (MemberConfig member : members) {
-      int index = counts.merge(member.role(), 1, Integer::sum) - 1;
-      result.add(
-          member.withZone(
-              member.isLoopbackOnly()
-                  ? zones.get(index % zones.size())
-                  : zonesByHost.get(member.host())));
-    }
-    return result;
   }
 
   private void writeFiles(Path configFile, ClusterConfig config) {

@@ -99,7 +99,7 @@ public final class PostgresOptions {
     return standbys.createConfig().withRegion(regionName);
   }
 
-  private List<String> listUrls() {
+  public List<String> listUrls() {
     if (primaryUrl == null
         && (!standbys.listUrls().isEmpty()
             || !tableNames.isEmpty()
