@@ -222,7 +222,7 @@ public final class ClientEngine {
   /**
    * Passes the near-cache answers of a few {@code keys} to {@code consumer}, until one has none
    * that passes the freshness rule or the consumer returns false. The clocks are read once, so the
-   * consumer must not block. Call it on the event loop.
+   * consumer must not block.
    *
    * @return the number of answers passed
    */
@@ -285,10 +285,7 @@ public final class ClientEngine {
                 commitScheduler, router, openSession(), clock.readNanos(), count, callback)));
   }
 
-  /**
-   * Returns whether the database enforces the order of commits in flight. Call it on the event
-   * loop.
-   */
+  /** Returns whether the database enforces the order of commits in flight. */
   public boolean canPipelineCommits() {
     return commitOrder.canPipelineCommits();
   }
