@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProbeBatcher implements ProbeSource {
   private static final Duration DEFAULT_MIN_INTERVAL = Duration.ofMillis(2);
-  // An upstream probe that is slower than this no longer delays the next batch.
+  // A probe passes three batchers. If each awaited its previous batch, a caller would wait for
+  // several rounds of the database. Instead the interval grows by this much times the square of the
+  // pending batches, which limits the load on a stalled link.
+  private static final long PENDING_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
   private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final Duration TIMEOUT = Duration.ofSeconds(4);
   private static final int MAX_BATCH_SIZE = 50_000;
@@ -80,7 +83,11 @@ public final class ProbeBatcher implements ProbeSource {
     if (unsentCallers.isEmpty()) {
       return;
     }
-    long intervalNanos = sentBatches.isEmpty() ? minIntervalNanos : MAX_INTERVAL_NANOS;
+    long intervalNanos =
+        Math.min(
+            MAX_INTERVAL_NANOS,
+            minIntervalNanos
+                + (long) sentBatches.size() * sentBatches.size() * PENDING_INTERVAL_NANOS);
     long delayNanos = sentAtNanos + intervalNanos - context.getClock().readNanos();
     if (delayNanos > 0) {
       sendTimer = context.schedule(delayNanos, this::sendBatch);

@@ -49,6 +49,18 @@ class ProbeTest {
   }
 
   @Test
+  void batchDoesNotAwaitThePreviousProbe() {
+    var upstreamCalls = new ArrayList<Callback<LogPosition>>();
+    var batcher = new ProbeBatcher(cluster.client, upstreamCalls::add);
+
+    batcher.probe(recorder);
+    batcher.probe(recorder);
+    cluster.runMillis(5);
+
+    assertThat(upstreamCalls).hasSize(2);
+  }
+
+  @Test
   void batcherFailsCallerWhoseProbeNeverCompletes() {
     new ProbeBatcher(cluster.client, callback -> {}).probe(recorder);
     cluster.runMillis(4100);

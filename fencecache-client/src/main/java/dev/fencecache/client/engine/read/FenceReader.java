@@ -85,6 +85,11 @@ final class FenceReader {
     lastHitPosition = answer.validThrough();
   }
 
+  /** A fence at or before the oldest sample need not be a write. */
+  boolean isWriteAheadOfCaches(KeyFence fence) {
+    return fence.position() > Math.max(lastHitPosition, prober.getWindow().getOldestPosition());
+  }
+
   boolean isAheadOfCaches(LogPosition floor) {
     return floor.position() > lastHitPosition;
   }

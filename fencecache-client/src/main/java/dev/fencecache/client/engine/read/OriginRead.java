@@ -115,6 +115,12 @@ final class OriginRead extends DeadlineQueue.Entry {
     start();
   }
 
+  /** Starts a read whose floor no replica is likely to have reached. */
+  final void startOnPrimary() {
+    primaryRequired = true;
+    start();
+  }
+
   /** Starts a linearizable read: the primary probes first, which a deposed primary cannot. */
   final void startWithProbe() {
     withProbe = true;

@@ -59,6 +59,7 @@ final class ReadOperation extends RoutedOperation {
   private @Nullable KeyFence fence;
   private boolean fenceRequested;
   private boolean fencePending;
+  private boolean primaryTried;
   private boolean leading;
 
   private int rejectionCount;
@@ -124,6 +125,10 @@ final class ReadOperation extends RoutedOperation {
         return;
       }
       floor = fence.lowerFloor(floor);
+      if (!primaryTried && reader.fences.isWriteAheadOfCaches(fence)) {
+        readRecentWrite(floor);
+        return;
+      }
     }
     cacheWaitLimited = priority == ReadPriority.NORMAL && reader.refusalRate.isRefusalLikely();
     long cacheWaitNanos =
@@ -181,6 +186,20 @@ final class ReadOperation extends RoutedOperation {
   /** Returns whether the key is known to have been written at {@code floor}. */
   boolean isWrittenAt(LogPosition floor) {
     return fence != null && fence.reachesFloor(floor) && fence.position() == floor.position();
+  }
+
+  /** A cache node and then a replica would each only add a round trip. */
+  private void readRecentWrite(LogPosition floor) {
+    primaryTried = true;
+    directReadPending = true;
+    Callback<OriginRead.Result> receiver =
+        Callback.of(
+            result -> handleDirectAnswer(result.signed().answer()),
+            error -> {
+              directReadPending = false;
+              resume();
+            });
+    reader.origins.createRead(key, floor, ReadPriority.HIGH, receiver).startOnPrimary();
   }
 
   private boolean tryAnswerThroughFence(KeyFence keyFence) {
