@@ -12,17 +12,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes the gauge {@code postgres_table_unrecorded}, which is 1 for each table or view that is
- * not served because its changes could go unnoticed. Confined to the event loop.
+ * not served because its changes could go unnoticed, and {@code postgres_listing_behind}, which is
+ * 1 for each listing that is being built or catching up. Confined to the event loop.
  */
 final class TableMonitor {
   private static final String QUERY =
       Sql.wrapInTransaction(
-          "SELECT key_prefix, fencecache.find_problem(fingerprint) AS problem FROM fencecache.cached_table",
+          """
+          SELECT key_prefix, fencecache.find_problem(fingerprint) IS NOT NULL AS postgres_table_unrecorded,
+                 state <> 'current' AS postgres_listing_behind
+            FROM fencecache.cached_table LEFT JOIN fencecache.listing USING (key_prefix)
+          """,
           "lock_timeout=1s");
 
   private final NodeContext context;
   private final SqlExecutor executor;
-  private volatile Map<String, Double> valuesByPrefix = Map.of();
+  private volatile Map<String, Row> rowsByPrefix = Map.of();
   private @Nullable LogPosition publishedChange;
   private boolean isPolling;
 
@@ -59,18 +64,22 @@ final class TableMonitor {
 
   private void publishGauges(List<Row> rows) {
     isPolling = false;
-    valuesByPrefix =
-        rows.stream()
-            .collect(
-                Collectors.toMap(
-                    row -> row.getString("key_prefix"), row -> row.isNull("problem") ? 0.0 : 1.0));
-    for (String prefix : valuesByPrefix.keySet()) {
-      context
-          .getMetrics()
-          .registerGauge(
-              "postgres_table_unrecorded",
-              () -> valuesByPrefix.getOrDefault(prefix, 0.0),
-              createLabel(prefix));
+    rowsByPrefix =
+        rows.stream().collect(Collectors.toMap(row -> row.getString("key_prefix"), row -> row));
+    for (Row row : rows) {
+      for (String name : List.of("postgres_table_unrecorded", "postgres_listing_behind")) {
+        if (!row.isNull(name)) {
+          String prefix = row.getString("key_prefix");
+          context
+              .getMetrics()
+              .registerGauge(name, () -> readGauge(prefix, name), createLabel(prefix));
+        }
+      }
     }
+  }
+
+  private double readGauge(String prefix, String name) {
+    Row row = rowsByPrefix.get(prefix);
+    return row != null && row.isTrue(name) ? 1 : 0;
   }
 }

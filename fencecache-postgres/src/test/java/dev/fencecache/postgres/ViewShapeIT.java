@@ -3,6 +3,7 @@ package dev.fencecache.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.postgres.schema.TypeScriptGenerator;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +78,8 @@ class ViewShapeIT extends ListingFixture {
     assertThat(readFresh(origin, "menu:"))
         .isEqualTo("[{\"name\":\"Home\",\"count\":5},{\"name\":\"Light\",\"count\":0}]");
     assertThat(readFresh(origin, "crumbs:7")).isEqualTo("{\"name\":\"Home\",\"path\":[]}");
+    assertThat(TypeScriptGenerator.generateModule(connection))
+        .contains("\"count\": number | null", "\"path\": { \"name\": string | null }[]");
     LogPosition start = origin.probe();
 
     runSql("UPDATE category SET name = 'House' WHERE id = 7");

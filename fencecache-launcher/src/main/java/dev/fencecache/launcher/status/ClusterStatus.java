@@ -51,6 +51,12 @@ public record ClusterStatus(
                 + name
                 + ". Run \"postgres check\"");
       }
+      for (String name : primary.listLabelValues("postgres_listing_behind", "table")) {
+        warnings.add(
+            "Listing not served until it has caught up with its tables: "
+                + name
+                + ". If this lasts, run \"postgres check\"");
+      }
     }
     for (Problem problem : Problem.values()) {
       List<String> ids =

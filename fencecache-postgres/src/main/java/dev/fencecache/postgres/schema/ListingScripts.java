@@ -69,7 +69,8 @@ final class ListingScripts {
     return table.createDefinition()
         + """
         CREATE FUNCTION %s(
-          INOUT listing fencecache.listing, previous_snapshot pg_snapshot, max_row_count integer)
+          INOUT listing fencecache.listing, previous_snapshot pg_snapshot, max_row_count integer,
+          deadline timestamptz)
         LANGUAGE plpgsql SET TimeZone = UTC SET IntervalStyle = iso_8601 SET bytea_output = hex
         SET extra_float_digits = 1 SET enable_sort = on SET enable_seqscan = off SET enable_bitmapscan = off
         SET enable_tidscan = on SET enable_memoize = off SET jit = off SET work_mem = '32MB'

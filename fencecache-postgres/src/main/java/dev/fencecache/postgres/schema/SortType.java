@@ -47,7 +47,7 @@ public enum SortType {
       case TEXT -> "left(%s::text, %s)".formatted(column, maxCharacterCount);
       case ENUM ->
           ("(SELECT enumsortorder FROM pg_enum WHERE enumtypid = pg_typeof(coalesce(%1$s, NULL))"
-                  + " AND enumlabel = %1$s::text::name)")
+                  + " AND enumlabel = concat(%1$s)::name)")
               .formatted(column);
       default -> column + "::" + sqlName;
     };

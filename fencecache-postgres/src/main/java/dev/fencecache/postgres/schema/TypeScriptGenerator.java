@@ -84,7 +84,7 @@ public final class TypeScriptGenerator {
       parts.add(
           switch (type.getSqlName()) {
             case "bigint" -> "number | bigint | string";
-            case "boolean" -> "boolean";
+            case "bool" -> "boolean";
             case "timestamptz" -> "Date | string";
             default -> "string";
           });
@@ -120,7 +120,11 @@ public final class TypeScriptGenerator {
     }
     var nestedFields = new LinkedHashMap<String, String>();
     for (CachedView.Reference reference : view.references()) {
-      nestedFields.put(reference.name(), "Values[" + quoteText(reference.viewName()) + "] | null");
+      String type =
+          Paging.COUNT_PART.equals(reference.page())
+              ? "number"
+              : "Values[" + quoteText(reference.viewName()) + "]";
+      nestedFields.put(reference.name(), allowNull(type));
     }
     for (CachedView embed : view.embeds()) {
       nestedFields.put(embed.name(), describeRow(embed) + "[]");
@@ -131,17 +135,31 @@ public final class TypeScriptGenerator {
           (name, type) -> columnsByPath.put(aggregate.join().name() + "." + name, type));
       nestedFields.put(aggregate.join().name(), formatObject(outputs));
     }
-
-    List<String> paths =
-        Objects.requireNonNullElse(
-            view.selection().columnNames(), List.copyOf(ownColumns.keySet()));
-    List<String> fieldNames = Objects.requireNonNullElse(view.selection().findFieldNames(), paths);
-    var fields = new LinkedHashMap<String, String>();
-    for (int index = 0; index < paths.size(); index++) {
-      fields.put(fieldNames.get(index), findType(columnsByPath, paths.get(index), view.table()));
+    for (Ancestors path : view.listAncestors()) {
+      nestedFields.put(
+          path.name(),
+          formatObject(selectFields(view.table(), path.selection(), ownColumns, ownColumns))
+              + "[]");
     }
+    Map<String, String> fields =
+        selectFields(view.table(), view.selection(), ownColumns, columnsByPath);
     fields.putAll(nestedFields);
     return formatObject(fields);
+  }
+
+  private static Map<String, String> selectFields(
+      TableName table,
+      Selection selection,
+      Map<String, String> ownColumns,
+      Map<String, String> columnsByPath) {
+    List<String> paths =
+        Objects.requireNonNullElse(selection.columnNames(), List.copyOf(ownColumns.keySet()));
+    List<String> fieldNames = Objects.requireNonNullElse(selection.findFieldNames(), paths);
+    var fields = new LinkedHashMap<String, String>();
+    for (int index = 0; index < paths.size(); index++) {
+      fields.put(fieldNames.get(index), findType(columnsByPath, paths.get(index), table));
+    }
+    return fields;
   }
 
   private Map<String, String> describeOutputs(Aggregate aggregate) throws SQLException {

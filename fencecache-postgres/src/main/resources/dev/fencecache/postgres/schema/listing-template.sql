@@ -4,7 +4,6 @@
 DECLARE
   prefix CONSTANT text := listing.key_prefix;
   is_round CONSTANT boolean := listing.state IN ('ready', 'current');
-  deadline CONSTANT timestamptz := CASE WHEN is_round THEN clock_timestamp() + '1 s' ELSE 'infinity' END;
   -- A round must apply every change, so it takes one more than it accepts.
   chunk_size CONSTANT integer := CASE WHEN is_round THEN max_row_count + 1 ELSE greatest(1, max_row_count / 4) END;
   entry_limit CONSTANT integer := CASE WHEN is_round THEN 4 * max_row_count END;

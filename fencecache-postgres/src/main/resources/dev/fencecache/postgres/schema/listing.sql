@@ -64,28 +64,44 @@ BEGIN
   RETURN digests;
 END $$;
 
+CREATE OR REPLACE FUNCTION fencecache.require_tracked_listing(prefix text, planned_id uuid) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  cached fencecache.cached_table;
+BEGIN
+  SELECT * INTO cached FROM fencecache.cached_table WHERE key_prefix = prefix;
+  IF (cached.fingerprint_id = planned_id AND fencecache.is_tracked(cached)) IS NOT TRUE THEN
+    RAISE object_in_use USING MESSAGE =
+      coalesce(fencecache.find_problem(cached.fingerprint), 'one of its tables is being altered');
+  END IF;
+END $$;
+
 -- Runs one step of the listing's state, and stores the next state.
 CREATE OR REPLACE FUNCTION fencecache.refresh_listing(
-  listing fencecache.listing, previous_snapshot pg_snapshot, max_row_count integer)
+  listing fencecache.listing, previous_snapshot pg_snapshot, max_row_count integer, deadline timestamptz)
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
+  statement CONSTANT text := format('SELECT * FROM fencecache.%I($1, $2, $3, $4)', listing.refresh_function);
   setting_name CONSTANT text := 'fencecache.' || listing.refresh_function;
-  planned_id CONSTANT text := (
+  planned_id CONSTANT uuid := (
     SELECT fingerprint_id FROM fencecache.cached_table WHERE key_prefix = listing.key_prefix);
   refreshed fencecache.listing;
 BEGIN
-  -- A plan holds the ids of enum labels, and no change to an enum invalidates it.
-  IF current_setting(setting_name, true) IS DISTINCT FROM planned_id THEN
+  -- A plan holds the ids of enum labels, and no change to an enum invalidates it. An error undoes the
+  -- setting, so a retry repeats this block.
+  IF current_setting(setting_name, true) IS DISTINCT FROM planned_id::text THEN
+    PERFORM fencecache.require_tracked_listing(listing.key_prefix, planned_id);
     DISCARD PLANS;
-    PERFORM set_config(setting_name, planned_id, false);
+    PERFORM set_config(setting_name, planned_id::text, false);
   END IF;
-  EXECUTE format('SELECT * FROM fencecache.%I($1, $2, $3)', listing.refresh_function)
-    INTO refreshed USING listing, previous_snapshot, max_row_count;
+  BEGIN
+    EXECUTE statement INTO refreshed USING listing, previous_snapshot, max_row_count, deadline;
+  EXCEPTION WHEN syntax_error_or_access_rule_violation THEN
+    PERFORM fencecache.load_indexes(listing.key_prefix);
+    EXECUTE statement INTO refreshed USING listing, previous_snapshot, max_row_count, deadline;
+  END;
   -- The step holds its tables' locks, so a migration that it has seen cannot have been undone.
-  IF NOT EXISTS (SELECT FROM fencecache.cached_table t WHERE key_prefix = listing.key_prefix
-                    AND fingerprint_id::text = planned_id AND fencecache.is_tracked(t)) THEN
-    RAISE object_in_use USING MESSAGE = 'one of its tables is being altered';
-  END IF;
+  PERFORM fencecache.require_tracked_listing(listing.key_prefix, planned_id);
   UPDATE fencecache.listing l
      SET (state, root_cursor, problem, stable_from, stable_until) =
          (refreshed.state, refreshed.root_cursor, NULL, refreshed.stable_from, refreshed.stable_until)
@@ -108,6 +124,7 @@ CREATE OR REPLACE FUNCTION fencecache.maintain_listings(
   INOUT appended fencecache.batch, previous_snapshot pg_snapshot) LANGUAGE plpgsql AS $$
 DECLARE
   max_row_count CONSTANT integer := 4000;
+  deadline CONSTANT timestamptz := clock_timestamp() + '1 s';
   listing fencecache.listing;
   cause text;
 BEGIN
@@ -123,7 +140,7 @@ BEGIN
     END IF;
     BEGIN
       PERFORM fencecache.refresh_listing(
-        listing, CASE listing.state WHEN 'current' THEN previous_snapshot ELSE '1:1:' END, max_row_count);
+        listing, CASE listing.state WHEN 'current' THEN previous_snapshot ELSE '1:1:' END, max_row_count, deadline);
       appended.snapshot := fencecache.include_own_writes(appended.snapshot);
       -- A failover that loses this round must also lose the values that are read after it.
       cause := CASE listing.state WHEN 'ready' THEN 'the view is up to date again' END;
@@ -156,7 +173,7 @@ BEGIN
     listing.state := 'clearing';
     listing.root_cursor := NULL;
   END IF;
-  PERFORM fencecache.refresh_listing(listing, '1:1:', max_row_count);
+  PERFORM fencecache.refresh_listing(listing, '1:1:', max_row_count, 'infinity');
   RETURN true;
 END $$;
 
