@@ -15,6 +15,7 @@ from .deployment import Comparison, Deployment, open_deployment
 PRODUCT_COUNT = 1_000_000
 LARGE_EDIT_ROW_COUNT = 100_000
 EDITS_PER_S = 2000
+SUSTAINED_RATES = [2500, 5000, 10_000]
 # Category 1 has a fifth of the products. The sizes of 2,000 others follow Zipf's law.
 CATALOG_SQL = f"""
 CREATE TABLE product (id bigint PRIMARY KEY, title text, status text);
@@ -43,6 +44,7 @@ JOIN_SQL = """
 FROM product_category JOIN product ON id = product_id JOIN offer USING (product_id)
 WHERE category_id = 1 AND status = 'live' AND published_at <= now()"""
 PAGE_SQL = f"SELECT product_id, price {JOIN_SQL} ORDER BY price, product_id LIMIT 24;"
+COPY_SQL = "CREATE TABLE copy AS SELECT category_id, product_id, price" + JOIN_SQL.replace("category_id = 1", "true")
 EDIT_SQL = f"\\set id random(2, {PRODUCT_COUNT})\nUPDATE {{}} SET price = 10 + random() * 990 WHERE product_id = :id;"
 
 
@@ -96,6 +98,20 @@ def measure_visibility(deployment: Deployment, key: str) -> float:
     return max(delays_ms)
 
 
+def measure_current_share(deployment: Deployment, edits_per_s: int) -> float:
+    """Returns the percentage of time in which the listing is not behind, while writers change random prices."""
+    def is_current() -> bool:
+        time.sleep(0.01)
+        return session.execute("SELECT FROM fencecache.listing WHERE state = 'current'").rowcount == 1
+
+    with ThreadPoolExecutor() as executor, deployment.database.open_session() as session:
+        writers = executor.submit(
+            deployment.run_pgbench, EDIT_SQL.format("offer"), "--client=32", "--jobs=4", f"--rate={edits_per_s}")
+        samples = deployment.collect_samples(is_current)
+        print(f"edits_per_s={edits_per_s}:", writers.result().splitlines()[-1], flush=True)
+    return 100 * statistics.mean(samples)
+
+
 def compare_listings(duration_s: int, run_count: int) -> Iterator[Comparison]:
     """The references are plain SQL, or for visibility and writers a view of the written row alone."""
     with open_deployment(duration_s) as deployment:
@@ -106,16 +122,22 @@ def compare_listings(duration_s: int, run_count: int) -> Iterator[Comparison]:
         views_file.write_text(json.dumps({"views": VIEWS}))
         deployment.cluster.run_command("postgres", "install", "--url", database.url, "--views", views_file)
         wait = partial(wait_for_listing, deployment)
-        yield Comparison("listing_build", "s", time_call(wait), time_call(partial(
-            database.run_sql, "CREATE TABLE copy AS SELECT category_id, product_id, price"
-                              + JOIN_SQL.replace("category_id = 1", "true"))))
+        build_s = time_call(wait)
+        copy_s = time_call(partial(database.run_sql, COPY_SQL))
+        yield Comparison("listing_build", "s", build_s, copy_s)
+        database.run_sql("GRANT SELECT ON product TO PUBLIC")
+        yield Comparison("listing_rebuild", "s", time_call(wait), copy_s)
         for _ in range(run_count):
             miss_ms = statistics.median(sample_edits(deployment, time_miss))
             for name, count_sql in {"listing_miss": "", "listing_miss_counted": f"SELECT count(*) {JOIN_SQL};"}.items():
                 yield Comparison(name, "ms", miss_ms, deployment.measure_sql_latency(PAGE_SQL + count_sql))
         for _ in range(run_count):
+            page_ms, row_ms = (measure_visibility(deployment, key) for key in ["listing:1:1", "offer:1"])
+            yield Comparison("listing_visibility", "ms", page_ms, row_ms)
+        for edits_per_s in SUSTAINED_RATES:
             yield Comparison(
-                "listing_visibility", "ms", *(measure_visibility(deployment, key) for key in ["listing:1:1", "offer:1"]))
+                f"listing_current_at_{edits_per_s}", "percent", measure_current_share(deployment, edits_per_s), 100)
+            wait()
         for _ in range(run_count):
             listed_rate = deployment.measure_sql_rate(EDIT_SQL.format("offer"), "--client=8", "--jobs=2")
             wait()

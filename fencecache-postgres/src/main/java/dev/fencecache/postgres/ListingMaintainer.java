@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ListingMaintainer {
   private static final Logger LOGGER = LoggerFactory.getLogger(ListingMaintainer.class);
+  private static final int MIN_ROW_COUNT = 4;
   private static final int MAX_ROW_COUNT = 4000;
 
   private static final String STATE_QUERY =
@@ -105,7 +106,7 @@ final class ListingMaintainer {
     } catch (SQLException e) {
       Sql.runStatements(connection, "ROLLBACK");
       if (Sql.hasState(e, "57014")) {
-        rowCountsByPrefix.put(prefix, Math.max(1, rowCount / 8));
+        rowCountsByPrefix.put(prefix, Math.max(MIN_ROW_COUNT, rowCount / 8));
       }
       String problem = Sql.describeFailure(e);
       Sql.runStatements(connection, PROBLEM_SQL, prefix, problem);

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,8 @@ final class ReadStatement {
 
   private static final String RESULT_QUERY =
       """
-      SELECT w.index, w.value, w.total_bytes, head.history_id, head.position, head.delay, v.unsequenced_id,
+      SELECT w.index, w.value, w.total_bytes, head.history_id, head.position, v.unsequenced_id,
+             CASE WHEN w.primary_key IS NOT NULL THEN head.delay END AS delay,
              CASE WHEN v.unsequenced_id IS NOT NULL THEN head.key_prefix || w.primary_key END AS unsequenced_key,
              CASE WHEN v.unsequenced_id IS NOT NULL AND NOT pg_is_in_recovery()
                   THEN NOT (SELECT fencecache.has_current_history()) ELSE false END AS follows_history,
@@ -149,14 +151,23 @@ final class ReadStatement {
         (target.loadsIndexes ? "SELECT fencecache.load_indexes(" + prefix + ");" : "")
             + query
             + (target.hasUserType ? TYPE_CHECK.formatted(prefix, target.fingerprintId) : ""),
-        "lock_timeout=" + lockTimeout.toMillis(),
-        "statement_timeout=" + statementTimeout.toMillis(),
-        // The fetched values must not spill to a temporary file.
-        "work_mem=32MB",
-        // Every instance must print a version of a row as the same bytes.
-        "TimeZone=UTC",
-        "IntervalStyle=iso_8601",
-        "bytea_output=hex",
-        "extra_float_digits=1");
+        listSettings(
+            "lock_timeout=" + lockTimeout.toMillis(),
+            "statement_timeout=" + statementTimeout.toMillis()));
+  }
+
+  /** Returns the settings of a transaction that computes values, and {@code otherSettings}. */
+  static String[] listSettings(String... otherSettings) {
+    return Stream.concat(
+            Stream.of(
+                // The fetched values must not spill to a temporary file.
+                "work_mem=32MB",
+                // Every instance must print a version of a row as the same bytes.
+                "TimeZone=UTC",
+                "IntervalStyle=iso_8601",
+                "bytea_output=hex",
+                "extra_float_digits=1"),
+            Stream.of(otherSettings))
+        .toArray(String[]::new);
   }
 }

@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -98,31 +97,30 @@ final class RowQuery {
   private static final String[] UNDEFINED_NAME_STATES = {"42883", "42704", "42P01"};
 
   private static final int MAX_RETRY_COUNT = 3;
-  private static final Duration LISTING_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration PARTITION_LOCK_TIMEOUT = Duration.ofMillis(2);
 
   private final CatalogCache catalogCache;
   private final Duration lockTimeout;
   private final Duration statementTimeout;
-  private final boolean prunesPartitions;
+  private final boolean isIsolated;
   private final Map<Definition, ReadStatement> statements = new ConcurrentHashMap<>();
 
   RowQuery(CatalogCache catalogCache, Duration lockTimeout, Duration statementTimeout) {
-    this(catalogCache, lockTimeout, statementTimeout, /* prunesPartitions= */ false);
+    this(catalogCache, lockTimeout, statementTimeout, /* isIsolated= */ false);
   }
 
   /**
    * Creates a query.
    *
-   * @param prunesPartitions whether to plan each key of a partitioned table by itself, which is
-   *     slower but locks only that key's partition
+   * @param isIsolated whether the query delays no other table or view. It then plans each key of a
+   *     partitioned table by itself, which is slower but locks only that key's partition.
    */
   RowQuery(
       CatalogCache catalogCache,
       Duration lockTimeout,
       Duration statementTimeout,
-      boolean prunesPartitions) {
-    this.prunesPartitions = prunesPartitions;
+      boolean isIsolated) {
+    this.isIsolated = isIsolated;
     this.catalogCache = catalogCache;
     this.lockTimeout = lockTimeout;
     this.statementTimeout = statementTimeout;
@@ -145,7 +143,12 @@ final class RowQuery {
     var results = new HashMap<Key, Result>();
     for (var entry : primaryKeysByDefinition.entrySet()) {
       var remaining =
-          awaitResults(connection, catalog, entry.getKey(), entry.getValue().values(), maxBytes)
+          queryOrBypass(
+                  connection,
+                  catalog,
+                  entry.getKey(),
+                  new ArrayList<>(entry.getValue().values()),
+                  maxBytes)
               .iterator();
       for (Key key : entry.getValue().keySet()) {
         if (!remaining.hasNext()) {
@@ -191,25 +194,41 @@ final class RowQuery {
     return results;
   }
 
-  /** Like {@link #queryKeys}, but waits for a listing that is behind as long as for a lock. */
-  private List<Result> awaitResults(
+  /** Like {@link #queryKeys}. An isolated query runs the join of a listing that is behind. */
+  private List<Result> queryOrBypass(
       Connection connection,
       TableCatalog catalog,
       Definition definition,
-      Collection<@Nullable String> primaryKeys,
+      List<@Nullable String> primaryKeys,
       long maxBytes)
       throws SQLException {
-    long deadlineNanos = System.nanoTime() + lockTimeout.toNanos();
-    while (true) {
-      List<Result> results =
-          queryKeys(connection, catalog, definition, primaryKeys, new ByteBudget(maxBytes));
-      if (!(definition instanceof CachedView view && view.listing() != null)
-          || results.stream().noneMatch(Blocked.class::isInstance)
-          || deadlineNanos - System.nanoTime() < LISTING_POLL_INTERVAL.toNanos()) {
-        return results;
-      }
-      LockSupport.parkNanos(LISTING_POLL_INTERVAL.toNanos());
+    List<Result> results =
+        queryKeys(connection, catalog, definition, primaryKeys, new ByteBudget(maxBytes));
+    if (!isIsolated
+        || !(definition instanceof CachedView view && view.listing() != null)
+        || results.stream().noneMatch(Blocked.class::isInstance)) {
+      return results;
     }
+    Map<String, Row> rows =
+        ListingBypass.readRows(
+            connection,
+            view,
+            catalog.definitionId(),
+            primaryKeys.stream().limit(results.size()).filter(Objects::nonNull).toList(),
+            maxBytes);
+    if (rows.isEmpty()) {
+      // The listing can have become current.
+      return queryKeys(connection, catalog, definition, primaryKeys, new ByteBudget(maxBytes));
+    }
+    return IntStream.range(0, results.size())
+        .mapToObj(
+            index -> {
+              Row row = rows.get(primaryKeys.get(index));
+              return row == null
+                  ? results.get(index)
+                  : decodeResult(view, view.hasTemplates(), row);
+            })
+        .toList();
   }
 
   /** Returns a result per primary key, until {@code budget} is exceeded. */
@@ -230,7 +249,7 @@ final class RowQuery {
         List<Result> results;
         if (statement == null) {
           results = List.of();
-        } else if (prunesPartitions && statement.getTarget().hasPartitions()) {
+        } else if (isIsolated && statement.getTarget().hasPartitions()) {
           results =
               runPrunedStatements(
                   connection, statement.getTarget(), catalog, definition, primaryKeys, budget);

@@ -118,10 +118,7 @@ final class RowReader {
             SHARED_CAPACITY);
     isolatedQuery =
         new RowQuery(
-            catalogCache,
-            Duration.ofSeconds(1),
-            Duration.ofSeconds(10),
-            /* prunesPartitions= */ true);
+            catalogCache, Duration.ofSeconds(1), Duration.ofSeconds(10), /* isIsolated= */ true);
   }
 
   void readRows(List<Key> keys, boolean isPrimary, Callback<List<@Nullable Answer>> callback) {

@@ -86,6 +86,7 @@ class ListingDifferentialIT extends PostgresFixture {
     LARGE_EDIT,
     TABLE_LOCK,
     TABLE_REWRITE,
+    STALLED_REBUILD,
     ORIGIN_RESTART,
     SERVER_CRASH,
     FAILOVER,
@@ -110,6 +111,7 @@ class ListingDifferentialIT extends PostgresFixture {
   private LocalServer primary;
   private TestOrigin origin;
   private LogPosition cursor;
+  private Connection stall;
   private volatile int state;
 
   static LongStream listSeeds() {
@@ -132,6 +134,9 @@ class ListingDifferentialIT extends PostgresFixture {
       runPhase(fault, random);
       TestOrigin.waitUntil(this::readAllKeys);
       verifyObservations();
+      if (fault == Fault.STALLED_REBUILD) {
+        closeResource(stall);
+      }
     }
 
     assertThat(valuesByVersion).hasSizeGreaterThan(2 * cache.size());
@@ -205,6 +210,10 @@ class ListingDifferentialIT extends PostgresFixture {
               DELETE FROM offer WHERE product_id >= 100; COMMIT
               """);
       case TABLE_REWRITE -> runSql("ALTER TABLE product ALTER rank TYPE bigint");
+      case STALLED_REBUILD -> {
+        stall = beginTransaction("SELECT FROM fencecache.listing FOR KEY SHARE");
+        runSql("VACUUM FULL product");
+      }
       case ORIGIN_RESTART -> restartOrigin(() -> {});
       case SERVER_CRASH -> restartOrigin(primary::crash);
       case FAILOVER -> {

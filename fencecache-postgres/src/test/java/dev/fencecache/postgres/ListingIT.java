@@ -189,7 +189,7 @@ class ListingIT extends ListingFixture {
     awaitListings(origin);
     assertThat(readProductIds(origin, "listing:7:1:1")).containsExactly(3, 4);
     // Otherwise that answer would seem valid before the second write, which a failover can lose.
-    assertThat(listListingInvalidations(start)).containsExactly("listing:*", "listing:*");
+    assertThat(listListingInvalidations(start)).filteredOn("listing:*"::equals).hasSize(2);
   }
 
   @ParameterizedTest
@@ -253,6 +253,53 @@ class ListingIT extends ListingFixture {
     runSql("UPDATE offer SET price = 84 WHERE product_id = 11");
 
     assertThat(listListingInvalidations(start)).containsExactly("listing:7:1:4");
+  }
+
+  @Test
+  void runsJoinForEachReadWhileBehind() throws SQLException {
+    Answer previous = origin.read("listing:7:1:1");
+    Connection stall = beginTransaction("SELECT FROM fencecache.listing FOR KEY SHARE");
+    runSql("VACUUM FULL offer");
+
+    for (int price = 1; price <= 3; price++) {
+      runSql("UPDATE offer SET price = " + price + " WHERE product_id = 5");
+      LogPosition start = origin.probe();
+      Answer answer = origin.read("listing:7:1:1");
+
+      assertThat(answer.value()).asString().contains("{\"product_id\":5,\"price\":" + price);
+      assertThat(answer.version()).isGreaterThan(previous.version());
+      assertThat(answer.validThrough()).isBetween(start.position(), answer.validFrom() - 1);
+      assertThat(
+              listListingInvalidations(new LogPosition(start.historyId(), answer.validThrough())))
+          .containsExactly("listing:7:1:1", "listing:7:1:1");
+      previous = answer;
+    }
+    String page = readFresh(origin, "listing:7:1:2");
+    assertThat(origin.read("listing:7:1:x").value()).isNull();
+    stall.commit();
+    awaitListings(origin);
+    assertThat(readFresh(origin, "listing:7:1:2")).isEqualTo(page).contains("\"total_count\":5");
+    assertThat(origin.read("listing:7:1:1").version()).isGreaterThan(previous.version());
+  }
+
+  @Test
+  void keepsUnchangedEntriesInRebuild() throws SQLException {
+    insertProducts(100, 2_599, 8);
+    awaitListings(origin);
+    String table =
+        Sql.queryRow(connection, "TABLE fencecache.listing").getString("refresh_function");
+    String query = "SELECT max(xmin::text::bigint) FROM fencecache." + table;
+    long lastWriterId = queryLong(connection, query);
+
+    runSql(
+        """
+        ALTER TABLE product_category DISABLE TRIGGER USER; DELETE FROM product_category WHERE product_id % 2 = 1;
+        ALTER TABLE product_category ENABLE ALWAYS TRIGGER fencecache_record_write
+        """);
+
+    awaitListings(origin);
+    assertThat(readFresh(origin, "listing:8:1:count")).isEqualTo("1250");
+    assertThat(queryLong(connection, query)).isEqualTo(lastWriterId);
   }
 
   @Test

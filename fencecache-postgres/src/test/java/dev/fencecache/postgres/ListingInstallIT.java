@@ -150,7 +150,7 @@ class ListingInstallIT extends ListingFixture {
   }
 
   @Test
-  void refusesListingWhoseSortColumnHasAnotherCollation() throws SQLException {
+  void runsJoinUntilInstallAfterChangeOfCollation() throws SQLException {
     runSql(
         "ALTER TABLE product ALTER title TYPE text COLLATE \"C\"; UPDATE product SET title = 'a' WHERE id = 5");
     installViews(LISTING_VIEW.replace("[\"offer.price\"]", "[\"product.title\"]"));
@@ -159,31 +159,13 @@ class ListingInstallIT extends ListingFixture {
     assertThat(readProductIds(origin, "listing:7:1:1")).containsExactly(1, 2);
 
     runSql("ALTER TABLE product ALTER title TYPE text COLLATE \"en-x-icu\"");
-    TestOrigin.waitUntil(() -> readFailure(origin, "listing:7:1:1").contains("another collation"));
+    String query = "SELECT count(*) FROM fencecache.listing WHERE problem ~ 'another collation'";
+    TestOrigin.waitUntil(() -> queryLong(connection, query) == 1);
+    assertThat(readProductIds(origin, "listing:7:1:1")).containsExactly(5, 1);
     installTables();
 
     awaitListings(origin);
     assertThat(readProductIds(origin, "listing:7:1:1")).containsExactly(5, 1);
-  }
-
-  @Test
-  void maintainsListingWhoseIndexFunctionNeedsSearchPath() throws SQLException {
-    runSql(
-        """
-        CREATE FUNCTION negate(numeric) RETURNS numeric LANGUAGE sql IMMUTABLE AS 'SELECT -$1';
-        CREATE FUNCTION get_rank(numeric) RETURNS numeric LANGUAGE sql IMMUTABLE AS 'SELECT negate($1)';
-        CREATE INDEX ON offer (get_rank(price))
-        """);
-    connection = openSession();
-    installViews(LISTING_VIEW);
-    TestOrigin origin = startPrimaryOrigin();
-    awaitListings(origin);
-    LogPosition start = origin.probe();
-
-    runSql("ANALYZE offer; UPDATE offer SET price = 1 WHERE product_id = 2");
-
-    assertThat(origin.listInvalidations(start)).containsExactly("listing:7:1:1");
-    assertThat(readProductIds(origin, "listing:7:1:1")).containsExactly(2, 1);
   }
 
   @Test

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.postgres.schema.TypeScriptGenerator;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,6 +59,7 @@ class ViewShapeIT extends ListingFixture {
     runSql("UPDATE translation SET slug = 'licht' WHERE language = 'de'");
     assertThat(readFresh(origin, "page:de:lampe")).isNull();
     assertThat(readFresh(origin, "page:de:licht")).contains("Lampe");
+    assertSameWhileBehind(origin, "page:de:licht", "page:de:lampe");
   }
 
   @Test
@@ -88,6 +92,7 @@ class ViewShapeIT extends ListingFixture {
         .containsExactlyInAnyOrder("menu:", "crumbs:7", "crumbs:8", "crumbs:9");
     assertThat(readFresh(origin, "crumbs:9"))
         .isEqualTo("{\"name\":\"Lamps\",\"path\":[{\"name\":\"House\"},{\"name\":\"Light\"}]}");
+    assertSameWhileBehind(origin, "menu:", "crumbs:10");
     runSql("UPDATE category SET parent_id = 10 WHERE id = 9");
     assertThat(readFresh(origin, "crumbs:10"))
         .endsWith("[{\"name\":\"Small\"},{\"name\":\"Lamps\"}]}");
@@ -123,6 +128,7 @@ class ViewShapeIT extends ListingFixture {
     assertThat(origin.listInvalidations(start)).containsExactly("tag:1:" + spelling);
     assertThat(readFresh(origin, "link:1:" + spelling)).isEqualTo("{\"tag\":{\"note\":\"new\"}}");
     assertThat(readFresh(origin, "tag:1:" + otherSpelling)).isNull();
+    assertSameWhileBehind(origin, "link:1:" + spelling, "tag:1:" + otherSpelling);
   }
 
   @Test
@@ -141,6 +147,16 @@ class ViewShapeIT extends ListingFixture {
 
     assertThat(readFresh(origin, "titles:" + "a".repeat(1011) + ":1"))
         .isEqualTo("{\"total_count\":1,\"items\":[{\"id\":1}]}");
+  }
+
+  /** Compares the values of the join with those of the entries. */
+  private void assertSameWhileBehind(TestOrigin origin, String... keys) throws SQLException {
+    List<String> values = Stream.of(keys).map(key -> readFresh(origin, key)).toList();
+    Connection stall = beginTransaction("SELECT FROM fencecache.listing FOR KEY SHARE");
+    runSql("SELECT fencecache.record_bulk_write(ARRAY(SELECT key_prefix FROM fencecache.listing))");
+    assertThat(Stream.of(keys).map(key -> readFresh(origin, key))).isEqualTo(values);
+    stall.commit();
+    awaitListings(origin);
   }
 
   private TestOrigin startOriginWithViews(String views) throws SQLException {

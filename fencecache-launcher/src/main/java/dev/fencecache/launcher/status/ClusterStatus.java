@@ -53,7 +53,7 @@ public record ClusterStatus(
       }
       for (String name : primary.listLabelValues("postgres_listing_behind", "table")) {
         warnings.add(
-            "Listing not served until it has caught up with its tables: "
+            "Listing not cached until it has caught up with its tables: "
                 + name
                 + ". If this lasts, run \"postgres check\"");
       }

@@ -118,6 +118,11 @@ public record CachedView(
             .formatted(Sql.quoteLiteral(keyPrefix()));
   }
 
+  /** Returns the SQL that computes a listing's value for a canonical key without its entries. */
+  public String createJoinedValue(String primaryKey) {
+    return new ListingQueries(this, Objects.requireNonNull(listing)).createJoinedValue(primaryKey);
+  }
+
   /** Returns whether values can hold the keys of other values. */
   public boolean hasTemplates() {
     return findPaging() != null || !listAllReferences().isEmpty();

@@ -92,28 +92,35 @@ final class EntryTable {
   /** Returns the SQL for the value of {@code w.primary_key}. */
   String createValue() {
     if (listing.paging() == null) {
-      String items = createScan("item", "w.primary_key", getPageSize());
-      return view.list() ? ViewExpression.createArray(items) : "(" + items + ")";
+      return wrapItems(createScan("item", "w.primary_key", getPageSize()), "w.primary_key");
     }
     String items =
         createScan("item", "p.list_key", getPageSize())
             + " OFFSET (p.page::bigint - 1) * "
             + getPageSize();
-    // The count is a key of its own, so that a change to it invalidates no page.
     return """
-        (SELECT CASE p.page WHEN '%1$s'
+        (SELECT CASE p.page WHEN '%s'
                 THEN convert_to(coalesce(
-                       (SELECT item_count FROM fencecache.listing_summary WHERE key = %2$s || p.list_key), 0)::text, 'UTF8')
-                ELSE '{"total_count":' || %3$s || ',"items":' || %4$s || '}' END
+                       (SELECT item_count FROM fencecache.listing_summary WHERE key = %s || p.list_key), 0)::text, 'UTF8')
+                ELSE %s END
            FROM (SELECT part AS page, left(w.primary_key, -length(part)) AS list_key
                    FROM split_part(w.primary_key, ':', -1) part) p)"""
         .formatted(
-            Paging.COUNT_PART,
-            Sql.quoteLiteral(view.keyPrefix()),
-            ViewExpression.createReference(
-                "concat(%s, p.list_key, '%s')"
-                    .formatted(Sql.quoteLiteral(view.keyPrefix()), Paging.COUNT_PART)),
-            ViewExpression.createArray(items));
+            Paging.COUNT_PART, Sql.quoteLiteral(view.keyPrefix()), wrapItems(items, "p.list_key"));
+  }
+
+  /** Returns the SQL for the value with the rows of {@code itemQuery}, of the list {@code key}. */
+  String wrapItems(String itemQuery, String key) {
+    String items = view.list() ? ViewExpression.createArray(itemQuery) : "(" + itemQuery + ")";
+    if (listing.paging() == null) {
+      return items;
+    }
+    // The count is a key of its own, so that a change to it invalidates no page.
+    String countKey =
+        "concat(%s, %s, '%s')"
+            .formatted(Sql.quoteLiteral(view.keyPrefix()), key, Paging.COUNT_PART);
+    return "('{\"total_count\":' || %s || ',\"items\":' || %s || '}')"
+        .formatted(ViewExpression.createReference(countKey), items);
   }
 
   private String createScan(String column, String key, int rowCount) {

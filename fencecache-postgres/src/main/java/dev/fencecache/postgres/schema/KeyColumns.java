@@ -115,7 +115,7 @@ public record KeyColumns(List<String> names, List<KeyType> types) {
                 ", ", index -> partFormatter.apply(index) + "::" + types.get(index).getSqlName()));
   }
 
-  private static String decodeText(String part) {
+  static String decodeText(String part) {
     return part.replace("%3A", ":").replace("%25", "%");
   }
 

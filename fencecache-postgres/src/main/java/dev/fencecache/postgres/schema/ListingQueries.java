@@ -118,11 +118,76 @@ final class ListingQueries {
     return String.join(", ", fields);
   }
 
-  /** Returns the FROM items and the WHERE clause for the entries of root {@code w.primary_key}. */
+  /** Returns the FROM item with the rows of root {@code w.primary_key}. */
+  String createRootLookup() {
+    return createLookup(0, listing.rootKey().createCondition());
+  }
+
+  /** Returns the FROM items for the entries of root {@code w.primary_key}. */
   String createEntrySource() {
-    var items = new ArrayList<>(List.of(createLookup(0, listing.rootKey().createCondition())));
+    // The filters precede the item, which most rows do not need.
+    String condition =
+        "%s AND octet_length(k.key) <= %s AND %s"
+            .formatted(
+                view.key().createNotNullTest("t."),
+                Limits.MAX_KEY_BYTES,
+                Filter.createCondition(streamFilters(/* dependsOnClock= */ false)));
+    return "%s, %s,\n                  LATERAL (SELECT %s WHERE %s OFFSET 0) i (item)"
+        .formatted(createRootLookup(), createJoinedRows(" OFFSET 0"), createItem(), condition);
+  }
+
+  /**
+   * Returns the SQL for the value of a canonical {@code primaryKey} that reads no entry. It leaves
+   * the order of the tables to the planner.
+   */
+  String createJoinedValue(String primaryKey) {
+    var entries = new EntryTable(view, listing);
+    int pageIndex =
+        listing.paging() == null ? primaryKey.length() : primaryKey.lastIndexOf(':') + 1;
+    String listKey = primaryKey.substring(0, pageIndex);
+    String page = primaryKey.substring(pageIndex);
+    String rows =
+        "FROM (SELECT statement_timestamp() AS %s) clock, %s t0, %s WHERE %s AND %s"
+            .formatted(
+                CLOCK_VARIABLE,
+                view.table().toSql(),
+                createJoinedRows(""),
+                createKeyCondition(listKey),
+                Filter.createCondition(view.selection().filters().stream()));
+    if (page.equals(Paging.COUNT_PART)) {
+      return "(SELECT convert_to(count(*)::text, 'UTF8') %s)".formatted(rows);
+    }
+    String items =
+        "SELECT %s %s%s LIMIT %s OFFSET %s"
+            .formatted(
+                createItem(),
+                rows,
+                view.selection().createOrderClause(),
+                entries.getPageSize(),
+                page.isEmpty() ? 0 : (Long.parseLong(page) - 1) * entries.getPageSize());
+    return entries.wrapItems(items, Sql.quoteLiteral(listKey));
+  }
+
+  private String createKeyCondition(String listKey) {
+    KeyColumns key = view.key();
+    if (key.names().isEmpty() || !key.supportsLookup()) {
+      return key.createNotNullTest("t.") + " AND k.key = " + Sql.quoteLiteral(listKey);
+    } else if (listing.paging() == null) {
+      return key.createConstantCondition(listKey);
+    }
+    String parts = listKey.substring(0, listKey.length() - 1);
+    return key.createConstantCondition(
+        key.names().size() == 1 ? KeyColumns.decodeText(parts) : parts);
+  }
+
+  /** Returns the FROM items that follow {@code t0}. {@code suffix} ends each join's subquery. */
+  private String createJoinedRows(String suffix) {
+    var items = new ArrayList<String>();
     for (int sourceIndex = 1; sourceIndex <= listing.joins().size(); sourceIndex++) {
-      items.add(createLookup(sourceIndex, createJoinCondition(graph.getJoin(sourceIndex))));
+      Join join = graph.getJoin(sourceIndex);
+      items.add(
+          "LATERAL (SELECT * FROM %s t WHERE %s%s) t%s"
+              .formatted(join.table().toSql(), createJoinCondition(join), suffix, sourceIndex));
     }
     for (int index = 0; index < view.aggregates().size(); index++) {
       Aggregate aggregate = view.aggregates().get(index);
@@ -135,21 +200,15 @@ final class ListingQueries {
     items.add("LATERAL (SELECT %s) t".formatted(createNamedColumns()));
     items.add("LATERAL (SELECT %s) r".formatted(view.selection().createSelectList("t0.*")));
     items.add("LATERAL (SELECT %s) k (key)".formatted(createListKey()));
-    String rootColumns = Sql.joinIdentifiers("t0.", listing.rootKey().names());
-    String item =
-        ViewExpression.createObject(
-            view,
-            key -> createEquality(key, rootColumns),
-            index -> "row_to_json(t%s.*)".formatted(graph.getAggregateSourceIndex(index)));
-    // The filters precede the item, which most rows do not need.
-    String condition =
-        "%s AND octet_length(k.key) <= %s AND %s"
-            .formatted(
-                view.key().createNotNullTest("t."),
-                Limits.MAX_KEY_BYTES,
-                Filter.createCondition(streamFilters(/* dependsOnClock= */ false)));
-    items.add("LATERAL (SELECT %s WHERE %s OFFSET 0) i (item)".formatted(item, condition));
     return String.join(",\n                  ", items);
+  }
+
+  private String createItem() {
+    String rootColumns = Sql.joinIdentifiers("t0.", listing.rootKey().names());
+    return ViewExpression.createObject(
+        view,
+        key -> createEquality(key, rootColumns),
+        index -> "row_to_json(t%s.*)".formatted(graph.getAggregateSourceIndex(index)));
   }
 
   /** Returns the SQL that each text column of {@code order_by} has its entry column's collation. */

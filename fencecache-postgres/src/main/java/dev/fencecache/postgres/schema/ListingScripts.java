@@ -96,6 +96,7 @@ final class ListingScripts {
             entry("collationTest", queries.createCollationTest(table.toSql())),
             entry("firstRoots", queries.createRootScan(/* hasCursor= */ false)),
             entry("nextRoots", queries.createRootScan(/* hasCursor= */ true)),
+            entry("rootLookup", queries.createRootLookup()),
             entry("joinedRoots", queries.createJoinedRoots()),
             entry("entryFields", queries.createEntryFields()),
             entry("entrySource", queries.createEntrySource()));

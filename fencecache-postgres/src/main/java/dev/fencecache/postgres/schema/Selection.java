@@ -49,6 +49,15 @@ public record Selection(
     return new Selection(columnNames, fieldNames, filters, newSortKeys, limit);
   }
 
+  /** Returns the {@code ORDER BY} clause for the rows {@code t} after a space, or nothing. */
+  String createOrderClause() {
+    return sortKeys.isEmpty()
+        ? ""
+        : sortKeys.stream()
+            .map(sortKey -> "t." + sortKey.toSql())
+            .collect(Collectors.joining(", ", " ORDER BY ", ""));
+  }
+
   /** Returns the SQL that selects the fields from the row {@code t}, or else {@code allColumns}. */
   String createSelectList(String allColumns) {
     List<String> columns = columnNames;

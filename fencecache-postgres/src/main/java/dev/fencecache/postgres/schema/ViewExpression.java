@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 
 /** Generates the SQL expression that computes a view's value from its tables. */
 final class ViewExpression {
@@ -37,12 +36,7 @@ final class ViewExpression {
                 selection.createSelectList("t.*"),
                 conditionFactory.apply(view.key()),
                 Filter.createCondition(selection.filters().stream()));
-    if (!selection.sortKeys().isEmpty()) {
-      query +=
-          selection.sortKeys().stream()
-              .map(sortKey -> "t." + sortKey.toSql())
-              .collect(Collectors.joining(", ", " ORDER BY ", ""));
-    }
+    query += selection.createOrderClause();
     return view.list()
         ? createArray(
             query + " LIMIT " + Objects.requireNonNullElse(selection.limit(), MAX_ROW_COUNT))

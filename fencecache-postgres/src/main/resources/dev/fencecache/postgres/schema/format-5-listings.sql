@@ -5,8 +5,8 @@ CREATE TABLE fencecache.listing (
   key_prefix text COLLATE "C" PRIMARY KEY,
   refresh_function name NOT NULL,
   state text NOT NULL DEFAULT 'clearing'
-    CHECK (state IN ('clearing', 'scanning', 'catching_up', 'ready', 'current')),
-  root_cursor text COLLATE "C",  -- The last root that was cleared or scanned.
+    CHECK (state IN ('clearing', 'pruning', 'scanning', 'catching_up', 'ready', 'current')),
+  root_cursor text COLLATE "C",  -- The last root that was cleared, pruned or scanned.
   problem text,                  -- Why the last step failed.
   -- No comparison with "now" changes its result from stable_from until just before stable_until.
   stable_from timestamptz,
@@ -14,7 +14,8 @@ CREATE TABLE fencecache.listing (
 );
 
 -- The writes that a listing's entries do not reflect yet. key holds the columns by which the written
--- row of a source table is joined. A row with transaction_id 0 requests a rebuild.
+-- row of a source table is joined. A row with transaction_id 0 requests a rebuild, and its key is the
+-- first state of that.
 CREATE TABLE fencecache.listing_change (
   transaction_id xid8 NOT NULL,
   source_index integer NOT NULL,

@@ -4,6 +4,7 @@
 DECLARE
   prefix CONSTANT text := listing.key_prefix;
   is_round CONSTANT boolean := listing.state IN ('ready', 'current');
+  is_rebuild CONSTANT boolean := listing.state IN ('pruning', 'scanning');
   -- A round must apply every change, so it takes one more than it accepts.
   chunk_size CONSTANT integer := CASE WHEN is_round THEN max_row_count + 1 ELSE greatest(1, max_row_count / 4) END;
   entry_limit CONSTANT integer := CASE WHEN is_round THEN 4 * max_row_count END;
@@ -37,7 +38,17 @@ BEGIN
   PERFORM set_config('lock_timeout', '50ms', true);
   LOCK ${sourceTables}, ${entryTable} IN ACCESS SHARE MODE;
   PERFORM set_config('lock_timeout', outer_lock_timeout, true);
-  IF listing.state = 'scanning' THEN
+  IF listing.state = 'pruning' THEN
+    IF fencecache.discard_listing_changes(prefix, 10 * max_row_count) THEN
+      RETURN;
+    END IF;
+    SELECT ARRAY[]::text[] || array_agg(root) FILTER (WHERE NOT EXISTS (
+             SELECT FROM (SELECT root COLLATE "default") w (primary_key), ${rootLookup})),
+           CASE WHEN count(*) > chunk_size THEN max(root) END
+      INTO roots, listing.root_cursor
+      FROM (SELECT DISTINCT root FROM ${entryTable} WHERE root >= coalesce(listing.root_cursor, '')
+             ORDER BY root LIMIT chunk_size + 1) stored;
+  ELSIF listing.state = 'scanning' THEN
     IF NOT (${collationTest}) THEN
       RAISE 'a column of order_by has another collation; run "fencecache postgres install"';
     ELSIF listing.root_cursor IS NULL THEN
@@ -54,12 +65,12 @@ BEGIN
   WITH change AS (
     DELETE FROM fencecache.listing_change WHERE ctid = ANY (ARRAY(
       SELECT * FROM fencecache.list_listing_changes(prefix, previous_snapshot)
-       WHERE listing.state <> 'scanning' LIMIT chunk_size))
+       WHERE NOT is_rebuild LIMIT chunk_size))
     RETURNING source_index, key COLLATE "default" AS key),
   due AS MATERIALIZED (
     SELECT root FROM (SELECT root FROM ${entryTable} WHERE stable_until <= listing_time
                       UNION ALL SELECT root FROM ${entryTable} WHERE stable_from > listing_time) due
-     WHERE ${usesClock} LIMIT chunk_size),
+     WHERE ${usesClock} AND NOT is_rebuild LIMIT chunk_size),
   reached (root) AS MATERIALIZED (
     SELECT unnest(roots) COLLATE "C"
     UNION ALL TABLE due
@@ -163,7 +174,8 @@ BEGIN
     SELECT max(stable_from), min(stable_until) INTO listing.stable_from, listing.stable_until FROM ${entryTable};
   END IF;
   listing.state := CASE WHEN is_round THEN 'current'
-                        WHEN listing.state = 'scanning' AND listing.root_cursor IS NOT NULL THEN 'scanning'
+                        WHEN is_rebuild AND listing.root_cursor IS NOT NULL THEN listing.state
+                        WHEN listing.state = 'pruning' THEN 'scanning'
                         WHEN listing.state = 'scanning' OR has_more THEN 'catching_up'
                         ELSE 'ready' END;
 END

@@ -6,9 +6,12 @@
 --   current     -> catching_up  a round cannot apply the changes, or invalidates the view
 --   catching_up -> ready        few changes remain
 --   ready       -> current      a round has applied all of them; or else back to catching_up
---   catching_up -> clearing -> scanning -> catching_up    a rebuild, after unrecorded changes
+--   catching_up -> pruning      its tables have unrecorded changes; removes the roots that are gone
+--   catching_up -> clearing     its entries can have been altered too; removes all of them
+--   pruning, clearing -> scanning -> catching_up    recomputes every root, and stores what differs
 --
--- Only a current listing is served. A round that enters or leaves that state invalidates every key.
+-- Only the entries of a current listing are served, and otherwise see begin_bypass. A round that enters
+-- or leaves that state invalidates every key.
 
 -- Returns the changes that are visible now and were not in previous_snapshot.
 CREATE OR REPLACE FUNCTION fencecache.list_listing_changes(prefix text, previous_snapshot pg_snapshot)
@@ -38,8 +41,8 @@ CREATE OR REPLACE FUNCTION fencecache.has_rebuild_request(prefix text) RETURNS b
 $$;
 
 -- An insert waits for no step that holds the listing's row.
-CREATE OR REPLACE FUNCTION fencecache.request_rebuild(prefix text) RETURNS void LANGUAGE sql AS $$
-  INSERT INTO fencecache.listing_change VALUES ('0', 0, prefix, '');
+CREATE OR REPLACE FUNCTION fencecache.request_rebuild(prefix text, first_state text) RETURNS void LANGUAGE sql AS $$
+  INSERT INTO fencecache.listing_change VALUES ('0', 0, prefix, first_state);
   UPDATE fencecache.listing SET state = 'catching_up' WHERE key_prefix = prefix AND state IN ('ready', 'current');
 $$;
 
@@ -135,10 +138,14 @@ BEGIN
   LOOP
     IF appended.is_every_key OR listing.key_prefix = ANY (appended.changed_prefixes)
        OR (listing.state = 'ready' AND fencecache.has_rebuild_request(listing.key_prefix)) THEN
-      PERFORM fencecache.request_rebuild(listing.key_prefix);
+      PERFORM fencecache.request_rebuild(
+        listing.key_prefix, CASE WHEN appended.is_every_key THEN 'clearing' ELSE 'pruning' END);
       CONTINUE;
     END IF;
     BEGIN
+      IF listing.state = 'ready' AND NOT fencecache.try_lock_version_offset(listing.key_prefix, true) THEN
+        CONTINUE;
+      END IF;
       PERFORM fencecache.refresh_listing(
         listing, CASE listing.state WHEN 'current' THEN previous_snapshot ELSE '1:1:' END, max_row_count, deadline);
       appended.snapshot := fencecache.include_own_writes(appended.snapshot);
@@ -164,13 +171,18 @@ CREATE OR REPLACE FUNCTION fencecache.advance_listing(prefix text, max_row_count
 LANGUAGE plpgsql AS $$
 DECLARE
   listing fencecache.listing;
+  first_states text[];
 BEGIN
   SELECT * INTO listing FROM fencecache.listing l
    WHERE key_prefix = prefix AND state NOT IN ('ready', 'current') FOR UPDATE SKIP LOCKED;
   IF NOT FOUND THEN
     RETURN false;
-  ELSIF fencecache.has_rebuild_request(prefix) THEN
-    listing.state := 'clearing';
+  END IF;
+  WITH request AS (
+    DELETE FROM fencecache.listing_change WHERE key_prefix = prefix AND transaction_id = '0' RETURNING key)
+  SELECT array_agg(key) INTO first_states FROM request;
+  IF first_states IS NOT NULL THEN
+    listing.state := CASE WHEN 'clearing' = ANY (first_states || listing.state) THEN 'clearing' ELSE 'pruning' END;
     listing.root_cursor := NULL;
   END IF;
   PERFORM fencecache.refresh_listing(listing, '1:1:', max_row_count, 'infinity');
@@ -182,7 +194,8 @@ CREATE OR REPLACE FUNCTION fencecache.discard_listing_changes(prefix text, chunk
 LANGUAGE sql AS $$
   WITH deleted AS (
     DELETE FROM fencecache.listing_change WHERE ctid = ANY (ARRAY(
-      SELECT ctid FROM fencecache.listing_change WHERE key_prefix = prefix LIMIT chunk_size)) RETURNING true)
+      SELECT ctid FROM fencecache.listing_change WHERE key_prefix = prefix AND transaction_id > '0' LIMIT chunk_size))
+    RETURNING true)
   SELECT count(*) = chunk_size FROM deleted
 $$;
 
@@ -195,15 +208,50 @@ BEGIN
   IF FOUND THEN
     UPDATE fencecache.listing SET problem = message WHERE key_prefix = prefix AND problem IS DISTINCT FROM message;
     IF pg_relation_size('fencecache.listing_change') > fencecache.get_max_outbox_bytes() THEN
-      PERFORM fencecache.discard_listing_changes(prefix, 100000), fencecache.request_rebuild(prefix);
+      PERFORM fencecache.discard_listing_changes(prefix, 100000), fencecache.request_rebuild(prefix, 'pruning');
     END IF;
   END IF;
 END $$;
 
--- Returns why a listing is not served, or NULL.
+CREATE OR REPLACE FUNCTION fencecache.record_view_writes(keys text[]) RETURNS void LANGUAGE sql AS $$
+  INSERT INTO fencecache.outbox (transaction_id, write_number, write_id, key, is_view)
+  SELECT pg_current_xact_id(), fencecache.get_next_write_number(), fencecache.get_next_write_id(), key, true
+    FROM unnest(keys) key ON CONFLICT DO NOTHING
+$$;
+
+-- Records a write of each key of a listing that is behind, and returns the version that it gives the
+-- key, with a batch that precedes it. The caller then reads the join; see ListingBypass.java.
+CREATE OR REPLACE FUNCTION fencecache.begin_bypass(prefix text, planned_definition_id uuid, primary_keys text[])
+RETURNS TABLE (primary_key text, version bigint, history_id bigint, last_position bigint, fingerprint_id uuid)
+LANGUAGE plpgsql AS $$
+DECLARE
+  keys CONSTANT text[] := ARRAY(SELECT prefix || unnest(primary_keys));
+  cached fencecache.cached_table;
+BEGIN
+  IF pg_is_in_recovery() THEN
+    RETURN;
+  END IF;
+  -- Until the commit, no other origin writes these keys, and the listing does not become current.
+  PERFORM pg_advisory_xact_lock('fencecache.listing'::regclass::integer, hashtext(prefix));
+  PERFORM fencecache.pin_version_offsets(ARRAY[prefix]);
+  SELECT t.* INTO cached FROM fencecache.cached_table t JOIN fencecache.listing l USING (key_prefix)
+   WHERE key_prefix = prefix AND l.state <> 'current' AND fencecache.has_current_history()
+     AND planned_definition_id = (SELECT definition_id FROM fencecache.installation);
+  IF FOUND THEN
+    PERFORM fencecache.require_tracked_listing(prefix, cached.fingerprint_id), fencecache.record_view_writes(keys);
+    -- The cleanup takes a key without entries for absent, and must keep its version.
+    PERFORM FROM fencecache.write_summary WHERE key = ANY (keys) ORDER BY key FOR UPDATE;
+    UPDATE fencecache.write_summary SET absent_since = NULL WHERE key = ANY (keys) AND absent_since IS NOT NULL;
+    RETURN QUERY
+      SELECT k, fencecache.get_version(cached, prefix || k), head.history_id, head.position, cached.fingerprint_id
+        FROM unnest(primary_keys) k, (SELECT * FROM fencecache.batch ORDER BY position DESC LIMIT 1) head;
+  END IF;
+END $$;
+
+-- Returns why a listing's entries are not served, or NULL.
 CREATE OR REPLACE FUNCTION fencecache.describe_listing_delay(listing fencecache.listing) RETURNS text
 LANGUAGE sql IMMUTABLE AS $$
-  SELECT CASE WHEN listing.state IN ('clearing', 'scanning') THEN 'is being built'
+  SELECT CASE WHEN listing.state IN ('clearing', 'pruning', 'scanning') THEN 'is being built'
               WHEN listing.state <> 'current' THEN 'is catching up with its tables' END
          || coalesce(': ' || listing.problem, '')
 $$;
