@@ -3,6 +3,7 @@ package dev.fencecache.postgres;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.schema.CachedView;
 import dev.fencecache.postgres.schema.Definition;
 import dev.fencecache.postgres.schema.KeyColumns;
 import java.sql.Connection;
@@ -35,14 +36,22 @@ final class ReadStatement {
       Definition definition,
       String fingerprintId,
       boolean hasUserType,
-      boolean hasPartitions,
-      boolean loadsIndexes) {}
+      long partitionCount,
+      boolean loadsIndexes) {
+    /**
+     * Returns whether to plan a statement for each key. A prepared one locks and opens every
+     * partition. Planning costs as much as 64 of them, and the digest a sixteenth of each.
+     */
+    boolean isCheaperPerKey(int keyCount) {
+      return keyCount * (64 + partitionCount / 16) < partitionCount;
+    }
+  }
 
   /** Has the columns of {@code head}, which are the same for all keys. */
   private static final String HEAD_QUERY =
       """
       SELECT b.history_id, b.position, b.snapshot, t.key_prefix, t.version_offset, t.fork_numbers,
-             t.fork_offsets, %s AS delay
+             t.fork_offsets, t.empty_list_number, %s AS delay
         FROM (SELECT * FROM fencecache.batch ORDER BY position DESC LIMIT 1) b, fencecache.cached_table t
        WHERE t.key_prefix = ? AND t.fingerprint_id = '%s' AND fencecache.is_tracked(t)
          AND (SELECT definition_id FROM fencecache.installation) = ?::uuid""";
@@ -54,10 +63,17 @@ final class ReadStatement {
              CASE WHEN v.unsequenced_id IS NOT NULL THEN head.key_prefix || w.primary_key END AS unsequenced_key,
              CASE WHEN v.unsequenced_id IS NOT NULL AND NOT pg_is_in_recovery()
                   THEN NOT (SELECT fencecache.has_current_history()) ELSE false END AS follows_history,
-             CASE WHEN v.is_collectable THEN head.key_prefix || w.primary_key END AS collectable_key,
-             fencecache.compute_version(head.version_offset, head.fork_numbers, head.fork_offsets, v.write_number)
+             CASE WHEN v.is_collectable AND (%2$s) THEN head.key_prefix || w.primary_key END AS returned_key,
+             fencecache.compute_version(head.version_offset, head.fork_numbers, head.fork_offsets, %3$s)
                + v.write_count AS version
-        FROM %s, fencecache.summarize_writes(head.key_prefix || w.primary_key, head.snapshot) v""";
+        FROM %1$s, fencecache.summarize_writes(head.key_prefix || w.primary_key, head.snapshot) v""";
+
+  /** A list with an outbox row may be empty again, but its version must not fall. */
+  private static final String LIST_RETURN_TEST =
+      "w.value <> '[]' OR EXISTS (SELECT FROM fencecache.outbox WHERE key = head.key_prefix || w.primary_key OFFSET 0)";
+
+  private static final String LIST_WRITE_NUMBER =
+      "CASE WHEN v.write_count = 0 AND w.value = '[]' THEN head.empty_list_number ELSE v.write_number END";
 
   private static final String ONE_KEY_SOURCE =
       """
@@ -108,13 +124,13 @@ final class ReadStatement {
                 Limits.MAX_VALUE_BYTES + 1);
     oneKeySql =
         wrapQuery(
-            RESULT_QUERY.formatted(ONE_KEY_SOURCE.formatted(head, value)),
+            createResultQuery(ONE_KEY_SOURCE.formatted(head, value)),
             lockTimeout,
             statementTimeout);
     manyKeySql =
         wrapQuery(
             MANY_KEY_SOURCES.formatted(head, value)
-                + RESULT_QUERY.formatted("head JOIN fetched w ON w.index > 0"),
+                + createResultQuery("head JOIN fetched w ON w.index > 0"),
             lockTimeout,
             statementTimeout);
   }
@@ -143,6 +159,12 @@ final class ReadStatement {
     return resultSets.stream().anyMatch(List::isEmpty)
         ? List.of()
         : resultSets.get(target.loadsIndexes ? 2 : 1);
+  }
+
+  private String createResultQuery(String sources) {
+    return target.definition instanceof CachedView view && view.list() && view.listing() == null
+        ? RESULT_QUERY.formatted(sources, LIST_RETURN_TEST, LIST_WRITE_NUMBER)
+        : RESULT_QUERY.formatted(sources, "w.value IS NOT NULL", "v.write_number");
   }
 
   private String wrapQuery(String query, Duration lockTimeout, Duration statementTimeout) {

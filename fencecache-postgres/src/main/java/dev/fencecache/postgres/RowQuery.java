@@ -84,10 +84,8 @@ final class RowQuery {
                  fingerprint_id::text,
                  EXISTS (SELECT FROM unnest(fingerprint) fact
                           WHERE starts_with(fact, 'the type of ')) AS has_user_type,
-                 EXISTS (SELECT FROM fencecache.source_table s
-                           JOIN pg_namespace n ON nspname = s.schema_name
-                           JOIN pg_class ON (relname, relnamespace) = (s.table_name, n.oid)
-                          WHERE s.key_prefix = cached_table.key_prefix AND relkind = 'p') AS has_partitions
+                 (SELECT count(*) FROM unnest(fingerprint) fact
+                   WHERE fact ~ '^the storage of .*#[0-9]+:[0-9]+:[0-9]+$') AS partition_count
             FROM fencecache.installation, fencecache.cached_table
            WHERE key_prefix = ? AND definition_id = ?::uuid
           """,
@@ -113,7 +111,7 @@ final class RowQuery {
    * Creates a query.
    *
    * @param isIsolated whether the query delays no other table or view. It then plans each key of a
-   *     partitioned table by itself, which is slower but locks only that key's partition.
+   *     partitioned table by itself even if that is slower, to lock only that key's partition.
    */
   RowQuery(
       CatalogCache catalogCache,
@@ -249,7 +247,9 @@ final class RowQuery {
         List<Result> results;
         if (statement == null) {
           results = List.of();
-        } else if (isIsolated && statement.getTarget().hasPartitions()) {
+        } else if (isIsolated
+            ? statement.getTarget().partitionCount() > 0
+            : statement.getTarget().isCheaperPerKey(primaryKeys.size())) {
           results =
               runPrunedStatements(
                   connection, statement.getTarget(), catalog, definition, primaryKeys, budget);
@@ -283,7 +283,7 @@ final class RowQuery {
               definition,
               fingerprint.getString("fingerprint_id"),
               fingerprint.isTrue("has_user_type"),
-              fingerprint.isTrue("has_partitions"),
+              fingerprint.getLong("partition_count"),
               /* loadsIndexes= */ (statement != null && statement.getTarget().loadsIndexes())
                   || (failure != null && Sql.hasState(failure, UNDEFINED_NAME_STATES)));
       if (retryCount == MAX_RETRY_COUNT
@@ -321,10 +321,12 @@ final class RowQuery {
       Collection<@Nullable String> primaryKeys,
       ByteBudget budget)
       throws SQLException {
-    ReadStatement tableStatement =
-        createStatement(target, key -> key.createConstantCondition(null), lockTimeout);
-    runStatement(
-        connection, tableStatement, catalog, definition, Collections.singleton(null), budget);
+    if (isIsolated) {
+      ReadStatement tableStatement =
+          createStatement(target, key -> key.createConstantCondition(null), lockTimeout);
+      runStatement(
+          connection, tableStatement, catalog, definition, Collections.singleton(null), budget);
+    }
     var results = new ArrayList<Result>();
     for (String primaryKey : primaryKeys) {
       ReadStatement statement =
@@ -417,7 +419,7 @@ final class RowQuery {
     String[] keys =
         rows.stream()
             .filter(RowQuery::hasReturnedKey)
-            .map(row -> row.getString("collectable_key"))
+            .map(row -> row.getString("returned_key"))
             .toArray(String[]::new);
     if (keys.length > 0) {
       Sql.runStatements(connection, KEEP_SQL, (Object) keys);
@@ -426,7 +428,7 @@ final class RowQuery {
 
   /** Returns whether a view's key is present although its version is marked for collection. */
   private static boolean hasReturnedKey(Row row) {
-    return !row.isNull("collectable_key") && !row.isNull("value");
+    return !row.isNull("returned_key");
   }
 
   private static Result explainFailure(

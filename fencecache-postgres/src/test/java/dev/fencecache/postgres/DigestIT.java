@@ -94,6 +94,24 @@ class DigestIT extends PostgresFixture {
     assertThat(origin.listInvalidations(start)).containsExactly("product:1");
   }
 
+  @Test
+  void readsTableWithManyPartitionsWithoutLockingTheOthers() throws SQLException {
+    runSql(
+        """
+        DO $$ BEGIN
+          FOR id IN 10 .. 209 LOOP
+            EXECUTE format('CREATE TABLE sale_%s PARTITION OF sale FOR VALUES FROM (%s) TO (%s)', id, id, id + 1);
+          END LOOP;
+        END $$;
+        INSERT INTO sale VALUES (77)
+        """);
+    origin.probe();
+    beginTransaction("LOCK sale_78");
+
+    assertThat(origin.readText("sale:77")).contains("77");
+    assertThat(origin.read("sale:79").value()).isNull();
+  }
+
   private LogPosition waitForSkippedRound() {
     LogPosition head = origin.probe();
     long skippedCount = origin.getCounterValue("postgres_skipped_rounds_total");

@@ -159,6 +159,42 @@ class ViewIT extends ViewFixture {
   }
 
   @Test
+  void collectsSummaryOfEmptyListWithoutLoweringItsVersion() throws Exception {
+    closeResource(origin);
+    origin = startOriginWithFrequentCleanup();
+    long fullVersion = origin.read("top:7").version();
+    runSql("UPDATE product SET category_id = 8");
+    long emptyVersion = origin.read("top:7").version();
+
+    waitForRowCount("outbox", 0);
+    waitForRowCount("write_summary WHERE key = 'top:7'", 0);
+
+    long collectedVersion = origin.read("top:7").version();
+    assertThat(origin.readText("top:7")).isEqualTo("[]");
+    assertThat(emptyVersion).isGreaterThan(fullVersion).isLessThanOrEqualTo(collectedVersion);
+    runSql("UPDATE product SET category_id = 7");
+    assertThat(origin.read("top:7").version()).isGreaterThan(collectedVersion);
+  }
+
+  @Test
+  void endsCollectionOfListThatWasWrittenAndIsEmptyAgain() throws Exception {
+    closeResource(origin);
+    origin = startOriginWithFrequentCleanup();
+    beginTransaction("SELECT pg_current_xact_id()");
+    runSql("UPDATE product SET category_id = 8");
+    String markedRows = "write_summary WHERE key = 'top:7' AND absent_since IS NOT NULL";
+    waitForRowCount(markedRows, 1);
+    closeResource(origin);
+    runSql("UPDATE product SET category_id = 7");
+    runSql("UPDATE product SET category_id = 8");
+    origin = startPrimaryOrigin();
+
+    assertThat(origin.readText("top:7")).isEqualTo("[]");
+
+    assertThat(queryLong(connection, "SELECT count(*) FROM fencecache." + markedRows)).isZero();
+  }
+
+  @Test
   void endsCollectionOfReturnedKeyBeforeServingIt() throws Exception {
     long version = rewriteAndDeleteSeller();
     beginTransaction("SELECT pg_current_xact_id()");

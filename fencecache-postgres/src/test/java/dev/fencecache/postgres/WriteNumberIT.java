@@ -2,6 +2,7 @@ package dev.fencecache.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -119,13 +120,71 @@ class WriteNumberIT extends ViewFixture {
     assertThat(readVersion()).isGreaterThan(version);
   }
 
-  private void truncateLog() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 1000})
+  void keepsVersionAfterEachChunkWhenLowerTransactionIdWroteLater(int chunkSize)
+      throws SQLException {
+    String cursor = "";
+    for (int index = 0; index < 3; index++) {
+      Connection laterWriter = beginTransaction("SELECT pg_current_xact_id()");
+      runSql(UPDATE);
+      queryLong(connection, "nextval('fencecache.write_number')");
+      Sql.runStatements(laterWriter, UPDATE);
+      laterWriter.commit();
+      long version = readVersion();
+      storeCheckpoint();
+
+      Row chunk;
+      do {
+        chunk = truncateChunk(chunkSize, cursor);
+        cursor = chunk.getString("next_cursor");
+        assertThat(readVersion()).isEqualTo(version);
+      } while (chunk.isTrue("has_more"));
+      assertThat(queryLong(connection, "SELECT count(*) FROM fencecache.outbox")).isZero();
+    }
+  }
+
+  @Test
+  void visitsNoEarlierDeadRowWhileOldTransactionIsOpen() throws SQLException {
+    beginTransaction("INSERT INTO item VALUES (2)");
+    String cursor = "";
+    for (int index = 0; index < 20; index++) {
+      updateRepeatedly();
+      storeCheckpoint();
+      cursor = truncateChunk(1000, cursor).getString("next_cursor");
+    }
+    updateRepeatedly();
+    storeCheckpoint();
+    String visitQuery =
+        "SELECT sum(pg_stat_get_xact_tuples_returned(indexrelid)) FROM pg_index"
+            + " WHERE indrelid = 'fencecache.outbox'::regclass";
+    connection.setAutoCommit(false);
+    long startCount = queryLong(connection, visitQuery);
+
+    truncateChunk(1000, cursor);
+    readVersion();
+
+    // The last chunk has 20 rows, and the earlier ones had 400.
+    assertThat(queryLong(connection, visitQuery) - startCount).isBetween(20L, 40L);
+    connection.commit();
+  }
+
+  private Row truncateChunk(int chunkSize, String cursor) throws SQLException {
+    runSql(
+        "SET fencecache.is_own_write = on; SET enable_seqscan = off; SET enable_bitmapscan = off");
+    return Sql.queryRow(
+        connection, "SELECT * FROM fencecache.truncate_log(?, ?)", chunkSize, cursor);
+  }
+
+  private void storeCheckpoint() throws SQLException {
     queryLong(connection, ROUND);
     changeOwnSchema(
-        """
-        UPDATE fencecache.history SET checkpoint_position = (SELECT max(position) FROM fencecache.batch);
-        SELECT fencecache.truncate_log(1000)
-        """);
+        "UPDATE fencecache.history SET checkpoint_position = (SELECT max(position) FROM fencecache.batch)");
+  }
+
+  private void truncateLog() throws SQLException {
+    storeCheckpoint();
+    truncateChunk(1000, "");
   }
 
   private long updateRepeatedly() throws SQLException {

@@ -109,8 +109,30 @@ public final class Sql {
   /** Returns the rows of {@code query} in {@link #wrapInTransaction}, which a failure also ends. */
   public static List<Row> queryInTransaction(
       Connection connection, String query, Object... parameters) throws SQLException {
+    return queryOrRollBack(connection, wrapInTransaction(query), parameters);
+  }
+
+  /**
+   * Like {@link #queryInTransaction}, for a query of users' tables. It first has the effect of
+   * {@code fencecache.load_indexes}, which need not be installed.
+   */
+  public static List<Row> queryUserTables(
+      Connection connection, Collection<String> tableNames, String query, Object... parameters)
+      throws SQLException {
+    String loadStatements =
+        tableNames.stream()
+            .map(name -> "SELECT FROM " + name + " LIMIT 0")
+            .collect(Collectors.joining("; "));
+    return queryOrRollBack(
+        connection,
+        wrapInLockedSnapshot(IsolationLevel.READ_COMMITTED, loadStatements, query),
+        parameters);
+  }
+
+  private static List<Row> queryOrRollBack(Connection connection, String sql, Object[] parameters)
+      throws SQLException {
     try {
-      return queryRows(connection, wrapInTransaction(query), parameters);
+      return queryRows(connection, sql, parameters);
     } catch (SQLException e) {
       if (!connection.isClosed()) {
         runStatements(connection, "ROLLBACK");

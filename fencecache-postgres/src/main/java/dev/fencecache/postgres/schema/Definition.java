@@ -94,6 +94,11 @@ public sealed interface Definition permits CachedTable, CachedView {
     return "NULL::pg_catalog.text";
   }
 
+  /** Returns the SQL name of each source's table. */
+  default List<String> listTableNames() {
+    return listSources().stream().map(source -> source.table().toSql()).distinct().toList();
+  }
+
   /** Returns the SQL for the {@code bytea} value of {@code w.primary_key}; NULL if it is absent. */
   default String createValueExpression() {
     return createValueExpression(KeyColumns::createCondition);

@@ -73,7 +73,8 @@ public final class KeyScanner {
   public long estimateKeyCount() throws SQLException {
     Matcher matcher =
         ROW_ESTIMATE.matcher(
-            Sql.queryInTransaction(connection, "EXPLAIN " + createKeyQuery())
+            Sql.queryUserTables(
+                    connection, definition.listTableNames(), "EXPLAIN " + createKeyQuery())
                 .getFirst()
                 .getString("QUERY PLAN"));
     return matcher.find() ? Long.parseLong(matcher.group(1)) : 0;
@@ -92,8 +93,9 @@ public final class KeyScanner {
             .map(type -> "?::" + type.getSqlName())
             .collect(Collectors.joining(", "));
     List<Row> rows =
-        Sql.queryInTransaction(
+        Sql.queryUserTables(
             connection,
+            definition.listTableNames(),
             "SELECT %1$s AS key, ARRAY[%2$s]::text[] AS cursor FROM (%3$s%4$s ORDER BY %2$s LIMIT %5$s) t ORDER BY %2$s"
                 .formatted(
                     key.createKeyExpression("", "t."),

@@ -22,10 +22,12 @@ final class TriggerFunction {
   /** Allows for a million rows that are each part of three keys. */
   private static final int MAX_TRANSACTION_WRITE_COUNT = 3_000_000;
 
+  private static final String INSERT_INTO_OUTBOX =
+      "INSERT INTO fencecache.outbox (transaction_id, write_number, write_id, key, is_view) ";
+  private static final String WRITE_IDS =
+      "pg_catalog.pg_current_xact_id(), fencecache.get_next_write_number(), fencecache.get_next_write_id()";
   private static final String INSERT_WRITE =
-      "INSERT INTO fencecache.outbox (transaction_id, write_number, write_id, key, is_view) VALUES"
-          + " (pg_catalog.pg_current_xact_id(), fencecache.get_next_write_number(),"
-          + " fencecache.get_next_write_id(), %s, %s)";
+      INSERT_INTO_OUTBOX + "VALUES (" + WRITE_IDS + ", %s, %s)";
 
   private static final String HAS_BULK_WRITE =
       "pg_catalog.texteq(pg_catalog.current_setting('fencecache.has_bulk_write', true), 'on')";
@@ -34,7 +36,10 @@ final class TriggerFunction {
   private static final String PLAN_ERRORS =
       "syntax_error_or_access_rule_violation OR invalid_schema_name OR internal_error";
 
-  /** A key that the row had before has the row's lock. A new one needs its own. */
+  /**
+   * A key that the row had before has the row's lock. A new one needs its own, which usually has no
+   * row yet.
+   */
   private static final String RECORD_ROW =
       """
         IF %1$s THEN
@@ -42,7 +47,10 @@ final class TriggerFunction {
         END IF;
         IF %3$s THEN
           IF keys[1] IS NOT NULL OR pg_catalog.texteq(TG_OP, 'INSERT') THEN
-            PERFORM fencecache.lock_key(keys[2]);
+            INSERT INTO fencecache.key_lock VALUES (pg_catalog.pg_current_xact_id(), keys[2]) ON CONFLICT DO NOTHING;
+            IF NOT FOUND THEN
+              PERFORM fencecache.lock_key(keys[2]);
+            END IF;
           END IF;
           %4$s;
         END IF;
@@ -232,7 +240,7 @@ final class TriggerFunction {
     var statements = new StringBuilder();
     if (listingIndex > firstIndex) {
       statements.append(
-          createViewLoop("keys[%s:%s]".formatted(2 * firstIndex + 1, 2 * listingIndex)));
+          createViewInsert("keys[%s:%s]".formatted(2 * firstIndex + 1, 2 * listingIndex)));
     }
     for (int keyIndex = 2 * listingIndex; keyIndex < 2 * uses.size(); keyIndex++) {
       Use use = uses.get(keyIndex / 2);
@@ -243,16 +251,15 @@ final class TriggerFunction {
     return statements.toString();
   }
 
-  private static String createViewLoop(String keys) {
+  /** Starting a statement costs as much as inserting a row, so one inserts all keys. */
+  private static String createViewInsert(String keys) {
     return """
-        FOREACH written_key IN ARRAY %s LOOP
-          IF %s THEN
-            %s ON CONFLICT DO NOTHING;
-          END IF;
-        END LOOP;
+        IF pg_catalog.int4gt(pg_catalog.num_nonnulls(VARIADIC %1$s), 0) THEN
+          %2$sSELECT %3$s, w.key, true
+            FROM (SELECT pg_catalog.unnest(%1$s)) w (key) WHERE %4$s ON CONFLICT DO NOTHING;
+        END IF;
       """
-        .formatted(
-            keys, createLengthTest("written_key"), INSERT_WRITE.formatted("written_key", true));
+        .formatted(keys, INSERT_INTO_OUTBOX, WRITE_IDS, createLengthTest("w.key"));
   }
 
   /** The FROM clause fails for a missing column, before {@code ($1).name} could call a function. */

@@ -121,7 +121,7 @@ final class ViewInspector {
                     runStep("order_by", () -> sortKeys.stream().map(this::defineSort).toList()),
                     options.paging()));
     checkFieldNames(view);
-    Sql.queryInTransaction(connection, createTrialQuery(view));
+    Sql.queryUserTables(connection, view.listTableNames(), createTrialQuery(view));
     return view;
   }
 

@@ -144,6 +144,7 @@ DECLARE
        GROUP BY 1 HAVING NOT bool_or(condeferred)) constraints (name));
 BEGIN
   PERFORM fencecache.apply_role_settings();
+  PERFORM fencecache.load_function_indexes(ARRAY(SELECT DISTINCT key_prefix FROM unnest(writes)));
   PERFORM fencecache.check_identity_fields(writes);
   PERFORM fencecache.apply_writes(
     writes, (fencecache.classify_prefixes(ARRAY(SELECT DISTINCT key_prefix FROM unnest(writes)))).is_ordered);
@@ -278,7 +279,7 @@ BEGIN
      AND current_setting('default_transaction_isolation') IN ('serializable', 'repeatable read') THEN
     RAISE serialization_failure USING MESSAGE = 'default_transaction_isolation has changed';
   END IF;
-  PERFORM fencecache.apply_role_settings();
+  PERFORM fencecache.apply_role_settings(), fencecache.load_function_indexes(key_prefixes);
   IF cardinality(writes) > 1 THEN
     SELECT * INTO exclusive_prefixes, is_ordered FROM fencecache.classify_prefixes(key_prefixes);
     is_ordered := is_ordered OR prunes_partitions;

@@ -41,3 +41,15 @@ BEGIN
     PERFORM fencecache.use_own_settings();
   END IF;
 END $$;
+
+-- Like load_indexes, which locks every partition, but only for tables whose own index calls a user's function.
+CREATE OR REPLACE FUNCTION fencecache.load_function_indexes(prefixes text[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM fencecache.load_indexes(key_prefix) FROM fencecache.cached_table
+    WHERE key_prefix = ANY (prefixes) AND EXISTS (
+      SELECT FROM pg_index
+       WHERE indrelid = to_regclass(format('%I.%I', schema_name, table_name))
+         AND (indexprs IS NOT NULL OR indpred IS NOT NULL)
+         AND EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid
+                        AND refclassid = 'pg_proc'::regclass OFFSET 0) OFFSET 0);
+END $$;
