@@ -57,7 +57,13 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(20);
-  private static final Duration IDLE_ROUND_INTERVAL = Duration.ofMillis(50);
+  private static final Duration IDLE_ROUND_INTERVAL = Duration.ofMillis(100);
+
+  /**
+   * A standby is polled as rarely once it has had no new batch and no waiting read for this long.
+   */
+  private static final Duration STANDBY_IDLE_TIME = Duration.ofSeconds(1);
+
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
   private static final Duration OUTBOX_RETENTION = Duration.ofSeconds(75);
@@ -95,6 +101,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private LogPosition head = new LogPosition(LogPosition.NO_HISTORY, 0);
   private List<Timer> timers = List.of();
   private long pollStartNanos;
+  private long standbyActiveAtNanos;
   private long standbyCount;
   private boolean isPolling;
   private boolean isWritingWal;
@@ -174,6 +181,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
 
   @Override
   public void refreshState() {
+    standbyActiveAtNanos = context.getClock().readNanos();
     pollInstance();
   }
 
@@ -379,7 +387,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     if (machine.isWritable()) {
       sequencer.requestPeriodicRound(
           sequencer.wasRoundSkipped() ? IDLE_ROUND_INTERVAL : ROUND_INTERVAL);
-    } else if (!isPolling) {
+    } else if (!isPolling && !isStandbyPollEarly()) {
       isPolling = true;
       pollStartNanos = context.getClock().readNanos();
       executor.submitTask(
@@ -390,6 +398,13 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
             delayNextPoll();
           });
     }
+  }
+
+  private boolean isStandbyPollEarly() {
+    long nowNanos = context.getClock().readNanos();
+    return getState().mode() == Mode.REPLICA
+        && nowNanos - standbyActiveAtNanos > STANDBY_IDLE_TIME.toNanos()
+        && nowNanos - pollStartNanos < IDLE_ROUND_INTERVAL.toNanos();
   }
 
   private void delayNextPoll() {
@@ -426,6 +441,9 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
       delayNextPoll();
     }
     if (state == State.STANDBY) {
+      if (!head.equals(status.head())) {
+        standbyActiveAtNanos = context.getClock().readNanos();
+      }
       head = status.head();
       if (head.historyId() == LogPosition.NO_HISTORY && !hasLoggedReplayWait) {
         hasLoggedReplayWait = true;

@@ -33,14 +33,14 @@ END $$;
 
 -- Returns a text that changes when a transaction ends, or NULL if a round can have work without that.
 -- After a round that found nothing, none is needed while the text from before that round is returned.
+-- That round has verified the history and the timeline, which change only with these values.
 CREATE OR REPLACE FUNCTION fencecache.get_idle_state() RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
   RETURN (
-    SELECT concat_ws(' ', pg_current_snapshot(), history_id, current_setting('lc_monetary'))
+    SELECT concat_ws(' ', pg_current_snapshot(), history_id, extract(epoch FROM pg_postmaster_start_time()),
+                     left(pg_walfile_name(pg_current_wal_lsn()), 8), current_database(), current_setting('lc_monetary'))
       FROM fencecache.crash_marker
-     WHERE fencecache.has_current_history()
-       AND fencecache.get_timeline_stamp() = pg_sequence_last_value('fencecache.confirmed_timeline')
-       AND NOT EXISTS (TABLE fencecache.bulk_write) AND NOT fencecache.has_due_listing()
+     WHERE NOT EXISTS (TABLE fencecache.bulk_write) AND NOT fencecache.has_due_listing()
        -- A tracked writer can end without a transaction id.
        AND EXISTS (SELECT FROM fencecache.catalog_digest WHERE scope = 'tables' AND NOT EXISTS (
                      SELECT FROM fencecache.cached_table
