@@ -61,6 +61,12 @@ require_valkey() {
   fi
 }
 
+require_kubernetes() {
+  local prefix=${project_directory:?}/.tools/kubernetes
+  [[ -x $prefix/bin/kube-apiserver ]] ||
+    micromamba create -q -y -p "$prefix" -c conda-forge kubernetes-server=1.34 kubernetes-client kubernetes-helm >&2
+}
+
 # Debian 12's Django is older than the Python package supports.
 require_python_client_environment() {
   local prefix=${project_directory:?}/.tools/python-client
