@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PGobject;
 
 /**
  * Applies a transaction of one write with a prepared statement for its table and fields; see {@code
@@ -108,6 +109,7 @@ final class PlannedCommit {
     parameters.addAll(write.omitValue().listRowParameters());
     parameters.add(plan.inputs);
     parameters.add(catalog.definitionId());
+    parameters.replaceAll(parameter -> parameter == null ? createNullText() : parameter);
     try {
       return CommitStatement.runTransaction(
               connection,
@@ -124,6 +126,16 @@ final class PlannedCommit {
       plans.remove(shape);
       throw e;
     }
+  }
+
+  /**
+   * A Java null has no type, so the driver would have its statement described, and from then on
+   * wait for the server before and after it.
+   */
+  private static PGobject createNullText() {
+    var parameter = new PGobject();
+    parameter.setType("text");
+    return parameter;
   }
 
   private Plan loadPlan(Connection connection, Shape shape) throws SQLException {

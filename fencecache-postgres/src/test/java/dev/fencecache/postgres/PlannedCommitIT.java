@@ -49,6 +49,19 @@ class PlannedCommitIT extends PostgresFixture {
     }
   }
 
+  /** The driver closes a connection that has such a DateStyle between two round trips. */
+  @Test
+  void appliesWritesUnderRoleDateStyleInOneRoundTrip() throws SQLException {
+    registerResource(() -> runSql("ALTER ROLE postgres RESET DateStyle"));
+    runSql("ALTER ROLE postgres SET DateStyle = 'German'");
+
+    for (int count = 0; count < 3; count++) {
+      assertThat(tryApply(createWrite("product:1", "{\"price\":7}"))).isNotNull();
+      assertThat(tryApply(createWrite("product:1", null))).isNotNull();
+      assertThat(tryApply(createWrite("product:1", null))).isNull();
+    }
+  }
+
   @Test
   void leavesEveryOtherOutcomeToGeneralStatement() throws SQLException {
     var superseded =
