@@ -218,6 +218,10 @@ DECLARE
   absent_keys text[];
   changed_row_count integer := 0;
 BEGIN
+  IF NOT EXISTS (SELECT FROM fencecache.write_summary
+                  WHERE key >= prefix AND key < prefix || repeat(E'\U0010FFFF', 256)) THEN
+    RETURN false;
+  END IF;
   SELECT * INTO cached FROM fencecache.cached_table t
    WHERE key_prefix = prefix AND fencecache.is_tracked(t);
   IF NOT FOUND OR (cached.definition::json ->> 'list' = 'true'
