@@ -3,7 +3,7 @@
 import argparse
 from collections.abc import Callable, Iterator
 
-from . import commits, listings, origin, writers
+from . import commits, listings, origin, own_writes, writers
 from .deployment import Comparison
 
 # Each takes the seconds per run and the number of runs.
@@ -18,6 +18,7 @@ MEASURES: dict[str, Callable[[int, int], Iterator[Comparison]]] = {
     "commit_pipeline": commits.compare_pipeline_rate,
     "commit_tables": commits.compare_table_counts,
     "listings": listings.compare_listings,
+    "own_write_read": own_writes.compare_latency,
 }
 
 
