@@ -43,6 +43,7 @@ final class CacheService {
   private final HotKeySampler clientReads;
   private final FeedService feed;
   private final RowRefresher refresher;
+  private final CopyRefresher copyRefresher;
   private final HitReader[] readers;
   private final Counter deleteCounter;
   private final Counter signedHitCounter;
@@ -70,9 +71,14 @@ final class CacheService {
     feed = new FeedService(context, state, clientReads::recordReads);
     refresher =
         new RowRefresher(context, state, repairer.getLocator(), feed::isHot, this::handleRefresh);
-    if (settings.refreshesRows()) {
-      state.setWriteListener(refresher::recordWrite);
-    }
+    copyRefresher = new CopyRefresher(context, state, feed::recordFill);
+    state.setWriteListener(
+        record -> {
+          if (settings.refreshesRows()) {
+            refresher.recordWrite(record);
+          }
+          copyRefresher.recordWrite(record);
+        });
     readers = new HitReader[settings.loopCount()];
     Arrays.setAll(readers, _ -> new HitReader(context, state, repairer, refill, transfers));
     signedHitCounter = context.getMetrics().getCounter("reads_total", "result", "hit");
@@ -135,6 +141,7 @@ final class CacheService {
     follower.trackSlots(membership, placement.findTrackedSlots(context.getNodeId()));
     feed.applyPlacement(placement);
     leases.updatePlacement(placement);
+    copyRefresher.updatePlacement(placement);
     if (copyFromPeers) {
       refill.updateSlots(placement);
     } else {
@@ -158,6 +165,7 @@ final class CacheService {
       case CacheMessage.Get get -> handleGet(connection, get);
       case CacheMessage.SignedGet signed -> handleSignedGet(connection, signed.get());
       case CacheMessage.SlotFencesRequest fences -> connection.send(exporter.exportFences(fences));
+      case CacheMessage.EntriesRequest entries -> connection.send(exporter.exportEntries(entries));
       case CacheMessage.SlotEntriesRequest page -> connection.send(exporter.exportEntries(page));
     }
   }
@@ -223,6 +231,7 @@ final class CacheService {
     follower.close();
     repairer.close();
     refresher.close();
+    copyRefresher.close();
     refill.close();
     leases.close(error);
     streamWaiters.close(error);
