@@ -60,30 +60,6 @@ class ZoneTest {
   }
 
   @Test
-  void fetchesAWrittenRowInAdvanceOnlyForTheZonesThatHadHits() {
-    Scenario scenario = startScenario(3);
-    scenario.commitValue("old");
-    String ownerId = Placement.of(scenario.cluster.getMembership()).getOwner(KEY.getSlot()).id();
-    List<String> ownerZoneIds = scenario.cluster.listZoneProcessIds(ownerId);
-    CheckedSession remoteSession =
-        listSessions(scenario).stream()
-            .skip(1)
-            .filter(session -> !ownerZoneIds.contains(session.getClient().getProcess().getNodeId()))
-            .findFirst()
-            .orElseThrow();
-    scenario.runMillis(500);
-    scenario.readRepeatedly(remoteSession, 1);
-
-    scenario.commitValue("new");
-    scenario.runMillis(1000);
-    List<String> remoteMessages = recordCrossZoneMessages(scenario, CacheMessage.class::isInstance);
-
-    assertThat(scenario.readValue(remoteSession)).isEqualTo("new");
-    assertThat(remoteMessages).isEmpty();
-    assertThat(scenario.getCount("cache refreshes_total outcome copied")).isEqualTo(1);
-  }
-
-  @Test
   void fillsNoValueFromAnOwnerThatHasMissedTheWrite() {
     Scenario scenario = startScenario(3);
     scenario.commitWithoutClient(KEY, "old");

@@ -121,18 +121,6 @@ final class CacheMessageCodec {
             new CacheMessage.SlotEntriesRequest(
                 in.readLong(), in.readLong(), in.readInt(), in.readInt()));
     codec.registerType(
-        110,
-        CacheMessage.EntriesRequest.class,
-        (out, message) ->
-            out.writeLong(message.callId())
-                .writeLong(message.historyId())
-                .writeList(message.keys(), WireWriter::writeKey),
-        in ->
-            new CacheMessage.EntriesRequest(
-                in.readLong(),
-                in.readLong(),
-                in.readList(CacheMessage.EntriesRequest.MAX_KEY_COUNT, WireReader::readKey)));
-    codec.registerType(
         107,
         CacheMessage.SharedRecords.class,
         (out, message) ->

@@ -201,11 +201,6 @@ public sealed interface CacheMessage extends Message {
     }
   }
 
-  /** Asks another cache node for its entries of {@code keys}, as one {@link SlotEntries}. */
-  record EntriesRequest(long callId, long historyId, List<Key> keys) implements Request {
-    public static final int MAX_KEY_COUNT = 32;
-  }
-
   /** One page of a slot's entries. After the last, {@code nextCursor} is negative. */
   record SlotEntries(long callId, List<Entry> entries, int nextCursor) implements CacheMessage {
     public static final int MAX_ENTRY_COUNT = 512;

@@ -43,7 +43,6 @@ final class CacheService {
   private final HotKeySampler clientReads;
   private final FeedService feed;
   private final RowRefresher refresher;
-  private final CopyRefresher copyRefresher;
   private final HitReader[] readers;
   private final Counter deleteCounter;
   private final Counter signedHitCounter;
@@ -71,14 +70,9 @@ final class CacheService {
     feed = new FeedService(context, state, clientReads::recordReads);
     refresher =
         new RowRefresher(context, state, repairer.getLocator(), feed::isHot, this::handleRefresh);
-    copyRefresher = new CopyRefresher(context, state, feed::recordFill);
-    state.setWriteListener(
-        record -> {
-          if (settings.refreshesRows()) {
-            refresher.recordWrite(record);
-          }
-          copyRefresher.recordWrite(record);
-        });
+    if (settings.refreshesRows()) {
+      state.setWriteListener(refresher::recordWrite);
+    }
     readers = new HitReader[settings.loopCount()];
     Arrays.setAll(readers, _ -> new HitReader(context, state, repairer, refill, transfers));
     signedHitCounter = context.getMetrics().getCounter("reads_total", "result", "hit");
@@ -141,7 +135,6 @@ final class CacheService {
     follower.trackSlots(membership, placement.findTrackedSlots(context.getNodeId()));
     feed.applyPlacement(placement);
     leases.updatePlacement(placement);
-    copyRefresher.updatePlacement(placement);
     if (copyFromPeers) {
       refill.updateSlots(placement);
     } else {
@@ -165,7 +158,6 @@ final class CacheService {
       case CacheMessage.Get get -> handleGet(connection, get);
       case CacheMessage.SignedGet signed -> handleSignedGet(connection, signed.get());
       case CacheMessage.SlotFencesRequest fences -> connection.send(exporter.exportFences(fences));
-      case CacheMessage.EntriesRequest entries -> connection.send(exporter.exportEntries(entries));
       case CacheMessage.SlotEntriesRequest page -> connection.send(exporter.exportEntries(page));
     }
   }
@@ -231,7 +223,6 @@ final class CacheService {
     follower.close();
     repairer.close();
     refresher.close();
-    copyRefresher.close();
     refill.close();
     leases.close(error);
     streamWaiters.close(error);

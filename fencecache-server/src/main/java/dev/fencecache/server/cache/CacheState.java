@@ -172,12 +172,6 @@ final class CacheState implements FeedSource {
         && entries.hasReaders(address);
   }
 
-  /** Returns whether {@code key} has an entry that has answered a read. */
-  boolean hasHits(Key key) {
-    long address = entries.findEntry(key);
-    return address != EntryStore.NO_ENTRY && entries.hasHits(address);
-  }
-
   /** Makes the key's entry, which no reader has asked for, a spare one. */
   void markUnread(Key key) {
     long address = entries.findEntry(key);

@@ -1,21 +1,17 @@
 package dev.fencecache.server.cache;
 
-import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
-import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
-import dev.fencecache.server.cache.entries.EntryStore;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Builds the replies to another node's {@link PeerRefill} and {@link CopyRefresher}. */
+/** Builds the replies to another node's {@link PeerRefill}. */
 final class SlotExporter {
   // Small enough that building or storing a page does not delay clients' reads noticeably.
   private static final int PAGE_BYTES = 64 * 1024;
-  private static final int MAX_REQUESTED_ENTRY_BYTES = 32 * 1024;
 
   private final CacheState state;
 
@@ -38,19 +34,6 @@ final class SlotExporter {
     var page = new Page();
     int nextCursor = state.exportEntries(request.slot(), request.cursor(), page::addEntry);
     return new CacheMessage.SlotEntries(request.callId(), page.entries, nextCursor);
-  }
-
-  /** Leaves out large entries. The others count as read, since another zone has readers. */
-  Message exportEntries(CacheMessage.EntriesRequest request) {
-    var entries = new ArrayList<CacheMessage.Entry>();
-    for (Key key : request.keys()) {
-      Answer answer =
-          state.getEntryBytes(key) > MAX_REQUESTED_ENTRY_BYTES ? null : state.readEntry(key, 0);
-      if (answer != null) {
-        entries.add(new CacheMessage.Entry(key, answer));
-      }
-    }
-    return new CacheMessage.SlotEntries(request.callId(), entries, EntryStore.END_CURSOR);
   }
 
   private static final class Page {

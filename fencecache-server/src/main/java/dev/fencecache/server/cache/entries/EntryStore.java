@@ -134,11 +134,6 @@ public final class EntryStore {
     return records.getFrequency(address) > 0 || (!isFull() && !isUnreadSpare(address));
   }
 
-  /** Returns whether the entry has answered a read since it was stored. */
-  public boolean hasHits(long address) {
-    return records.getFrequency(address) > 0;
-  }
-
   /** Makes a new entry a spare one. In a full store it remains an ordinary one. */
   public void markUnread(long address) {
     if (!isFull() && records.getKind(address) == Records.ENTRY) {
