@@ -116,6 +116,7 @@ class Load:
 
     def run_caller(self, caller: Caller) -> None:
         """Records a call as failed at once if all threads are waiting, as a full connection pool would."""
+        os.setsid()  # See Host.start_process.
         # redis-py would load the system's authorities for each new connection, which stalls the caller for seconds.
         os.environ["SSL_CERT_FILE"] = os.devnull
         if caller.operation is Operation.READ:

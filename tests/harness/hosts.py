@@ -97,9 +97,11 @@ class Host:
             run_ip_commands([f"neighbor replace {target.address} lladdr {mac_address} dev eth0"], source.prefix)
 
     def start_process(self, name: str, command: list[str]) -> None:
+        """Linux can divide CPU time by session, which would give all hosts together the share of one process."""
         with (self.log_directory / f"host{self.number}-{name}.log").open("a") as log:
             self.processes[name] = subprocess.Popen(
-                [*self.prefix, *command], stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd="/")
+                [*self.prefix, *command], stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd="/",
+                start_new_session=True)
 
     def stop_process(self, name: str, signal_number: int) -> None:
         os.kill(self.find_pid(name), signal_number)
