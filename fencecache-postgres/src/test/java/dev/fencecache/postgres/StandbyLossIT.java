@@ -82,6 +82,7 @@ class StandbyLossIT extends PostgresFixture {
     TestOrigin origin =
         startDefaultOrigin(
             List.of(primary, new Instance(STANDBY_ID, new JdbcUrl(reader.getUrl()), false)));
+    waitUntil(() -> canCommit(origin));
     assertServes(origin);
 
     LocalServer unlisted =
@@ -101,6 +102,7 @@ class StandbyLossIT extends PostgresFixture {
     List<Instance> instances =
         List.of(primary, new Instance(STANDBY_ID, new JdbcUrl(reader.getUrl()), false));
     TestOrigin origin = startDefaultOrigin(instances);
+    waitUntil(() -> canCommit(origin));
     assertServes(origin);
 
     runWhilePaused(
