@@ -1,5 +1,6 @@
 """Commits through a gateway, on one connection. Each sets one integer of a random row."""
 
+import math
 import random
 import statistics
 import time
@@ -13,6 +14,7 @@ from harness.gateway import draw_permit, put_value
 from .deployment import ROW_COUNT, Comparison, Deployment, open_deployment
 
 PIPELINE_DEPTH = 100
+WARM_UP_S = 24
 MANY_TABLE_COUNT = 1000
 UPDATE_SQL = f"""\\set id random(1, {ROW_COUNT})
 UPDATE plain_item SET price = :id WHERE id = :id;
@@ -52,7 +54,7 @@ def measure_pipeline_rate(deployment: Deployment, table: str) -> float:
 def warm_up(deployment: Deployment) -> None:
     """Lets the JVMs compile the commit path."""
     def run_commits(measure: Callable[[Deployment, str], float]) -> None:
-        for table in ["item", "dated_item"] * 2:
+        for table in ["item", "dated_item"] * math.ceil(WARM_UP_S / 2 / deployment.duration_s):
             # Concurrent writers can supersede each other.
             try:
                 measure(deployment, table)

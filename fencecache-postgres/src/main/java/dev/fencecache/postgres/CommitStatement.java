@@ -143,7 +143,7 @@ final class CommitStatement {
                     WHERE transaction_id = pg_current_xact_id_if_assigned() LIMIT ?) AS keys,
              concat(current_setting('fencecache.table_markers', true)) AS table_markers,
              fencecache.has_unrecorded_keys(), (SELECT id FROM fencecache.history) AS history_id,
-             NULL AS harmless_id
+             CASE WHEN ?::boolean THEN pg_current_xact_id_if_assigned()::text END AS harmless_id
       """
           .formatted(ApiWrite.ARRAY_SQL);
 
@@ -209,6 +209,8 @@ final class CommitStatement {
             .allMatch(
                 write -> CachedTable.RESERVED.equals(catalog.findDefinition(write.write().key()))));
     parameters.add(writes.size() + Receipt.MAX_INDIRECT_KEY_COUNT + 1);
+    // Transactions share one only if their tables run none of the user's code.
+    parameters.add(requests.size() > 1);
     return runTransaction(
         connection,
         createSql(connection, catalog.defaultIsolation(), writes, lockTimeoutMillis, wasBlocked),

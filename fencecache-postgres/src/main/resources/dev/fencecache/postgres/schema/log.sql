@@ -112,7 +112,9 @@ BEGIN
     UPDATE fencecache.cached_table SET permit_floor = fencecache.get_next_write_number()
      WHERE key_prefix = ANY (appended.changed_prefixes);
   END IF;
-  appended := fencecache.assign_history(appended, head, known_history_id, known_position, known_version_base);
+  IF needs_check THEN
+    appended := fencecache.assign_history(appended, head, known_history_id, known_position, known_version_base);
+  END IF;
   appended := fencecache.maintain_listings(appended, head.snapshot);
 
   IF NOT appended.is_every_key THEN
