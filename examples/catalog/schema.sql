@@ -12,6 +12,7 @@ CREATE TABLE product (
   is_active boolean NOT NULL DEFAULT true
 );
 CREATE INDEX ON product (category_id, rank DESC);
+CREATE INDEX ON product (seller_id);
 
 CREATE TABLE variant (
   sku text PRIMARY KEY,

@@ -33,6 +33,12 @@ class PageController {
 
   record ListingItem(long id, String slug, String title, Name seller) {}
 
+  record VariantSummary(int count, BigDecimal minPrice) {}
+
+  record Card(String slug, String title, String sellerName, VariantSummary variants) {}
+
+  record CategoryPage(long totalCount, List<Card> items) {}
+
   private final FenceCacheTemplate cache;
 
   PageController(FenceCacheTemplate cache) {
@@ -52,5 +58,10 @@ class PageController {
   @GetMapping("/categories/{id}/products")
   List<ListingItem> listProducts(@PathVariable long id) {
     return cache.getList("top:" + id, ListingItem.class);
+  }
+
+  @GetMapping("/categories/{id}/pages/{page}")
+  ResponseEntity<CategoryPage> getCategoryPage(@PathVariable long id, @PathVariable int page) {
+    return ResponseEntity.of(cache.get("listing:" + id + ":" + page, CategoryPage.class));
   }
 }

@@ -129,6 +129,26 @@ class ExamplesIT {
   }
 
   @Test
+  void categoryPageFollowsPriceAndDeactivation() throws Exception {
+    editServer.sendEdit(seller, "PUT", "/variants/61-L", "{\"price\":0}");
+    String page = fetchBody("/categories/2/pages/1");
+    assertThat(page)
+        .contains(
+            """
+            {"slug":"product-61","title":"Product 61","sellerName":"Globex",\
+            "variants":{"count":2,"minPrice":0.00}}\
+            """);
+    int totalCount = Integer.parseInt(page.substring(page.indexOf(':') + 1, page.indexOf(',')));
+
+    editServer.sendEdit(seller, "DELETE", "/products/61", "");
+
+    assertThat(fetchBody("/categories/2/pages/1")).doesNotContain("product-61");
+    assertThat(fetchBody("/categories/2/pages/4"))
+        .isEqualTo("{\"totalCount\":" + (totalCount - 1) + ",\"items\":[]}");
+    assertThat(pageServer.fetchPage(seller, "/categories/2/pages/0").statusCode()).isEqualTo(404);
+  }
+
+  @Test
   void showsOwnEditsAndHealthOnSpringBoot4() throws Exception {
     for (int index = 0; index < 20; index++) {
       boot4Server.sendEdit(
