@@ -169,6 +169,26 @@ class ListingInstallIT extends ListingFixture {
   }
 
   @Test
+  void maintainsListingWhoseIndexFunctionNeedsSearchPath() throws SQLException {
+    runSql(
+        """
+        CREATE FUNCTION negate(numeric) RETURNS numeric LANGUAGE sql IMMUTABLE AS 'SELECT -$1';
+        CREATE FUNCTION get_rank(numeric) RETURNS numeric LANGUAGE sql IMMUTABLE AS 'SELECT negate($1)';
+        CREATE INDEX ON offer (get_rank(price))
+        """);
+    connection = openSession();
+    installViews(LISTING_VIEW);
+    TestOrigin origin = startPrimaryOrigin();
+    awaitListings(origin);
+    LogPosition start = origin.probe();
+
+    runSql("ANALYZE offer; UPDATE offer SET price = 1 WHERE product_id = 2");
+
+    assertThat(origin.listInvalidations(start)).containsExactly("listing:7:1:1");
+    assertThat(readProductIds(origin, "listing:7:1:1")).containsExactly(2, 1);
+  }
+
+  @Test
   void boundsChangesWhileNoOriginRuns() throws SQLException {
     installViews(LISTING_VIEW);
     changeOwnSchema(
