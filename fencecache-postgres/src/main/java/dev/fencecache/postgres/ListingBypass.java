@@ -27,15 +27,6 @@ final class ListingBypass {
       wrapWrite("SELECT * FROM fencecache.begin_bypass(?, ?::uuid, ?)");
   private static final String END_SQL = wrapWrite("SELECT fencecache.record_view_writes(?)");
 
-  /** Has the columns of a {@link ReadStatement}. */
-  private static final String READ_SQL =
-      """
-      SELECT fencecache.load_indexes(%1$s);
-      SELECT substr(%2$s, 1, %3$s) AS value, %4$s::bigint AS history_id, %5$s::bigint AS position,
-             %6$s::bigint AS version, %7$s::text AS unsequenced_key, NULL::text AS delay,
-             NULL::text AS collectable_key, false AS follows_history;
-      SELECT fencecache.require_tracked_listing(%1$s, '%8$s')""";
-
   private ListingBypass() {}
 
   /**
@@ -74,19 +65,28 @@ final class ListingBypass {
         : rows;
   }
 
-  /** The key is a constant, so the planner can choose the join's order by the size of its list. */
+  /**
+   * Its row has the columns of a {@link ReadStatement}. The key is a constant, so the planner can
+   * choose the join's order by the size of its list.
+   */
   private static String createRead(CachedView view, Row start) {
     String primaryKey = start.getString("primary_key");
     return Sql.wrapInTransaction(
-        READ_SQL.formatted(
-            Sql.quoteLiteral(view.keyPrefix()),
-            view.createJoinedValue(primaryKey),
-            Limits.MAX_VALUE_BYTES + 1,
-            start.getLong("history_id"),
-            start.getLong("last_position"),
-            start.getLong("version"),
-            Sql.quoteLiteral(view.keyPrefix() + primaryKey),
-            start.getString("fingerprint_id")),
+        """
+      SELECT fencecache.load_indexes(%1$s);
+      SELECT substr(%2$s, 1, %3$s) AS value, %4$s::bigint AS history_id, %5$s::bigint AS position,
+             %6$s::bigint AS version, %7$s::text AS unsequenced_key, NULL::text AS delay,
+             NULL::text AS returned_key, false AS follows_history;
+      SELECT fencecache.require_tracked_listing(%1$s, '%8$s')"""
+            .formatted(
+                Sql.quoteLiteral(view.keyPrefix()),
+                view.createJoinedValue(primaryKey),
+                Limits.MAX_VALUE_BYTES + 1,
+                start.getLong("history_id"),
+                start.getLong("last_position"),
+                start.getLong("version"),
+                Sql.quoteLiteral(view.keyPrefix() + primaryKey),
+                start.getString("fingerprint_id")),
         ReadStatement.listSettings(
             "enable_seqscan=on",
             "enable_bitmapscan=on",

@@ -92,7 +92,7 @@ final class RandomView {
         .filter(_ -> random.nextInt(5) < 3)
         .forEach(sources::add);
     root = sources.contains("link") && random.nextBoolean() ? "link" : "product";
-    shape = Shape.values()[Math.min(random.nextInt(6), Shape.PAGED.ordinal())];
+    shape = Shape.values()[Math.min(random.nextInt(6), Shape.values().length - 1)];
     pageSize = 1 + random.nextInt(4);
     countsFutureReviews = random.nextBoolean();
     keys =

@@ -61,13 +61,6 @@ final class TriggerFunction {
               createLengthTest("keys[2]"),
               INSERT_WRITE.formatted("keys[2]", false));
 
-  private static final String RECORD_LISTING_CHANGE =
-      """
-        IF keys[%1$s] IS NOT NULL THEN
-          INSERT INTO fencecache.listing_change VALUES (pg_catalog.pg_current_xact_id(), %2$s, %3$s, keys[%1$s]);
-        END IF;
-      """;
-
   private record Use(Definition definition, Source source, int sourceIndex) {
     boolean isListing() {
       return definition instanceof CachedView view && view.listing() != null;
@@ -245,8 +238,13 @@ final class TriggerFunction {
     for (int keyIndex = 2 * listingIndex; keyIndex < 2 * uses.size(); keyIndex++) {
       Use use = uses.get(keyIndex / 2);
       statements.append(
-          RECORD_LISTING_CHANGE.formatted(
-              keyIndex + 1, use.sourceIndex, Sql.quoteLiteral(use.definition.keyPrefix())));
+          """
+        IF keys[%1$s] IS NOT NULL THEN
+          INSERT INTO fencecache.listing_change VALUES (pg_catalog.pg_current_xact_id(), %2$s, %3$s, keys[%1$s]);
+        END IF;
+      """
+              .formatted(
+                  keyIndex + 1, use.sourceIndex, Sql.quoteLiteral(use.definition.keyPrefix())));
     }
     return statements.toString();
   }
