@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Gateways' sessions on a simulated cluster, with callers that choose a gateway for each call and
@@ -121,6 +122,17 @@ final class GatewaySimulation {
 
   boolean isReady(String id) {
     return getProcess(id).isAlive() && instances.get(id).session.isReady();
+  }
+
+  /** Reads the near cache as another event loop does, also while the gateway's own is paused. */
+  int countNearHits(String id) {
+    ClusterClient client = instances.get(id).client;
+    return IntStream.rangeClosed(1, KEY_COUNT)
+        .map(
+            number ->
+                client.readNearCache(
+                    List.of(Key.of("product:" + number)), ReadRequirement.DEFAULT, _ -> true))
+        .sum();
   }
 
   double readGauge(String id, String name) {

@@ -76,6 +76,21 @@ class GatewaySimulationIT {
   }
 
   @Test
+  void stopsNearHitsOnOtherLoopsWhenLeasesExpireDuringStall() {
+    GatewaySimulation simulation = startGateways(List.of("gateway-1"));
+    simulation.disableWrites("gateway-1");
+    // Enough reads for the gateway to subscribe to the feed, which keeps its near cache current.
+    simulation.network.runUntil(
+        () -> simulation.countNearHits("gateway-1") < 0, Duration.ofSeconds(5));
+    simulation.getProcess("gateway-1").pause();
+
+    simulation.network.runFor(Duration.ofMillis(300));
+    assertThat(simulation.countNearHits("gateway-1")).isPositive();
+    simulation.network.runFor(Duration.ofMillis(220));
+    assertThat(simulation.countNearHits("gateway-1")).as("near hits without a lease").isZero();
+  }
+
+  @Test
   void servesOnBothSidesOfPartitionBetweenGateways() {
     GatewaySimulation simulation = startGateways(GATEWAY_IDS);
 
