@@ -27,11 +27,6 @@ public final class OperationScheduler {
   private static final int REPLIES_PER_QUEUE_CHECK = 8;
   private static final long MAX_BACKLOG_NANOS = Duration.ofMillis(250).toNanos();
 
-  // Once that limit is reached, a backlog only makes the accepted operations late too.
-  private static final long MAX_OVERLOADED_BACKLOG_NANOS = Duration.ofMillis(4).toNanos();
-  // An overload has ended when the shorter limit has not been reached for this long.
-  private static final long OVERLOAD_END_NANOS = Duration.ofMillis(250).toNanos();
-
   public final SubmissionQueue queue;
   final NodeContext context;
   final DeadlineQueue deadlines;
@@ -45,7 +40,6 @@ public final class OperationScheduler {
   private @Nullable OpenLoopDetector detector;
   private long pollIntervalNanos;
   private boolean pollScheduled;
-  private long overloadEndNanos;
 
   /** Operations beyond a total weight of {@code maxWeight} are refused with {@code limitName}. */
   public OperationScheduler(
@@ -59,7 +53,6 @@ public final class OperationScheduler {
     this.deadlines = deadlines;
     this.prober = prober;
     this.timeoutNanos = timeout.toNanos();
-    overloadEndNanos = deadlines.clock.readNanos();
     Runnable takeTask = this::takeOperations;
     this.queue = new SubmissionQueue(limitName, maxWeight, () -> context.execute(takeTask));
   }
@@ -168,18 +161,9 @@ public final class OperationScheduler {
         context.schedule(0, this::startChunk);
         chunkScheduled = true;
       }
-      queue.setSaturated(oldest != null && detectSaturation(oldest));
+      queue.setSaturated(
+          oldest != null
+              && deadlines.clock.readNanos() - oldest.startedAtNanos > MAX_BACKLOG_NANOS);
     }
-  }
-
-  private boolean detectSaturation(Operation oldest) {
-    long nowNanos = deadlines.clock.readNanos();
-    long maxBacklogNanos =
-        nowNanos - overloadEndNanos < 0 ? MAX_OVERLOADED_BACKLOG_NANOS : MAX_BACKLOG_NANOS;
-    boolean saturated = nowNanos - oldest.startedAtNanos > maxBacklogNanos;
-    if (saturated) {
-      overloadEndNanos = nowNanos + OVERLOAD_END_NANOS;
-    }
-    return saturated;
   }
 }

@@ -19,6 +19,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Each test starts after a second of independent calls, during which the scheduler began to poll.
@@ -86,16 +88,10 @@ class OperationSchedulerTest {
     assertThat(maxWaitNanos).isZero();
   }
 
-  @Test
-  void refusesSoonerAfterTheBacklogHasReachedItsLimitUntilTheOverloadEnds() {
-    assertThat(isRefusedBehindBacklog(Duration.ofMillis(100))).isFalse();
-    assertThat(isRefusedBehindBacklog(Duration.ofMillis(300))).isTrue();
-    assertThat(isRefusedBehindBacklog(Duration.ofMillis(10))).isTrue();
-    assertThat(isRefusedBehindBacklog(Duration.ofMillis(1))).isFalse();
-
-    network.runFor(Duration.ofMillis(300));
-
-    assertThat(isRefusedBehindBacklog(Duration.ofMillis(100))).isFalse();
+  @ParameterizedTest
+  @CsvSource({"100, false", "300, true"})
+  void refusesCallsBehindAnOldBacklog(int ageMillis, boolean expectedRefusal) {
+    assertThat(isRefusedBehindBacklog(Duration.ofMillis(ageMillis))).isEqualTo(expectedRefusal);
   }
 
   /** Submits a call while more than a chunk of calls with {@code age} is waiting. */
