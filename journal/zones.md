@@ -46,3 +46,27 @@ A replica becomes an outlier only through pings. Its calls include the database'
 ## A change of zones closes no connection
 
 `Member.equals` used to include the zone. Adding zones to a running cluster would then have closed every connection, including those with commits in progress. It now compares only the id, role and address. Each zone is assigned by itself, so draining one moves no copy in the others.
+
+## The price in processor time
+
+A miss in a zone's copy takes a second round trip. In the runs above, the cache nodes and clients together used up to a quarter more processor time than without zones, and most while the copies were new. These are single runs on busy cores. On six saturated cores at scale 0.04, a cluster without zones reached 99% on time after 45 s. One with zones had 98% after 80 s, and two others never recovered from their overloaded start within 90 s.
+
+| Change | Effect | Kept |
+|---|---|---|
+| The first lease of a zone's copy covers no other reader, so that its fill shares a packet | Not measured by itself | Yes |
+| A copy fetches written rows that had hits from their owners, in batches (d3a4f772) | Leases fell from 83 to 72 per 1,000 keys. Processor time did not fall, and bytes across zones rose by one point. | No |
+
+Filling all zones when a row is first read would halve the misses of new copies. It was not built, because it sends rows that no reader in those zones may ever ask for.
+
+## Faults
+
+Scale 0.02 with the same processes, on 12 idle cores, one run each. The table has the share of reads answered within 10 ms. No answer broke a promise.
+
+| Fault of one zone | PostgreSQL, first run | PostgreSQL, second run | Built-in store |
+|---|---|---|---|
+| 30 ms slow | 99.997% | 99.996% | 100.000% |
+| 5% of packets lost, both ways, for 14 of 20 s | 99.924% | 99.996% | 100.000% |
+| Lost silently for 30 s | 99.991% | 99.998% | 99.996% |
+| Returns empty | 99.530% | 99.797% | 99.910% |
+
+The second run slowed the zone's replica and relay as well as its cache nodes, and dropped all packets of the lost nodes. Packets were dropped with nftables on the nodes' ports. The late reads of a return are in two bursts: when its processes start on the same cores, and when its new clients take their requests back.
