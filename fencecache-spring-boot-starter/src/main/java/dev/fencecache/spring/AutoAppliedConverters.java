@@ -55,7 +55,8 @@ final class AutoAppliedConverters {
   Optional<Class<?>> findConverter(JavaType fieldType) {
     List<Class<?>> types =
         Stream.of(fieldType, fieldType.getContentType(), fieldType.getKeyType())
-            .filter(type -> type == fieldType || (type != null && !fieldType.isArrayType()))
+            .limit(fieldType.isArrayType() ? 1 : 3)
+            .filter(Objects::nonNull)
             .<Class<?>>map(JavaType::getRawClass)
             .toList();
     return converters.obtain().stream()
