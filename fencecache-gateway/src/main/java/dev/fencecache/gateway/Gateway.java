@@ -80,7 +80,9 @@ public final class Gateway {
    * are answered. Call it on the event loop.
    */
   public void drain(Runnable listener) {
-    listeners.forEach(Channel::close);
+    for (Channel bound : listeners) {
+      var _ = bound.close();
+    }
     totals.drain(listener);
   }
 

@@ -173,10 +173,11 @@ public final class ConnectionRegistry {
   }
 
   private void enforceBufferLimit() {
-    ConnectionRegistry largest;
-    while (equals(largest = totals.findLoopOverLimit(this)) && !connections.isEmpty()) {
+    ConnectionRegistry largest = totals.findLoopOverLimit(this);
+    while (equals(largest) && !connections.isEmpty()) {
       Collections.max(connections, Comparator.comparingLong(GatewayConnection::getReportedBytes))
           .abort("buffer_limit");
+      largest = totals.findLoopOverLimit(this);
     }
     if (largest != null && !equals(largest)) {
       largest.scheduleEviction();
