@@ -302,6 +302,23 @@ class ListingIT extends ListingFixture {
     assertThat(queryLong(connection, query)).isEqualTo(lastWriterId);
   }
 
+  /** The clock that evaluated this entry was ahead, and has been set back since. */
+  @Test
+  void withdrawsOfferAfterClockIsSetBack() throws SQLException {
+    String table =
+        Sql.queryRow(connection, "TABLE fencecache.listing").getString("refresh_function");
+
+    changeOwnSchema(
+        """
+        UPDATE offer SET published_at = '2999-01-01Z' WHERE product_id = 1; DELETE FROM fencecache.listing_change;
+        UPDATE fencecache.%s SET stable_from = '2999-01-01Z' WHERE root = '1:7';
+        UPDATE fencecache.listing SET stable_from = '2999-01-01Z'
+        """
+            .formatted(table));
+
+    assertThat(readProductIds(origin, "listing:7:1:1")).containsExactly(2, 3);
+  }
+
   @Test
   void servesPagesOnStandby() throws Exception {
     LocalServer standby = startStandby();

@@ -132,6 +132,30 @@ class ViewShapeIT extends ListingFixture {
   }
 
   @Test
+  void acceptsColumnsWithNamesOfOwnVariablesAndSqlSyntax() throws SQLException {
+    runSql(
+        """
+        CREATE TABLE listing (
+          chunk_size integer PRIMARY KEY, listing_time date, entry_limit integer, deadline integer, prefix text,
+          root text, key text, item text, primary_key text, t text, r text, "'%s?${x}$$" text);
+        INSERT INTO listing VALUES (1, '2020-01-01'), (2, '2999-01-01')
+        """);
+    TestOrigin origin =
+        startOriginWithViews(
+            """
+            "due": {"table": "listing", "list": true, "key": ["key"], "page_size": 5, "order_by": ["'%s?${x}$$"],
+              "join": {"w": {"table": "listing", "on": ["chunk_size"]}},
+              "where": {"listing_time": {"<": "now"}, "w.item": {"!=": "'%s?${x}$$", "or_null": true}}}
+            """);
+
+    runSql("UPDATE listing SET key = E'\\\\''?;'");
+
+    assertThat(readFresh(origin, "due:\\'?;:1"))
+        .startsWith("{\"total_count\":1,\"items\":[{\"chunk_size\":1,");
+    assertSameWhileBehind(origin, "due:\\'?;:1");
+  }
+
+  @Test
   void listsRowsWithOversizedKeysAndSortValues() throws SQLException {
     TestOrigin origin =
         startOriginWithViews(

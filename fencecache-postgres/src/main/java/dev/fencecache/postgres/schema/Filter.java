@@ -19,8 +19,11 @@ public record Filter(String column, Operator operator, List<String> values, bool
   /** The value that denotes the database's clock in an ordering comparison. */
   static final String NOW = "now";
 
-  /** The variable of {@code listing-template.sql} that holds the time. */
-  static final String CLOCK_VARIABLE = "listing_time";
+  /** The variable of {@code listing-template.sql} that holds the time. No column can shadow it. */
+  static final String CLOCK_VARIABLE = "refresh.listing_time";
+
+  /** A FROM item that provides {@link #CLOCK_VARIABLE} to other statements. */
+  static final String CLOCK_SOURCE = "(SELECT statement_timestamp()) refresh (listing_time)";
 
   /** A comparison, with its spelling in a views file and in SQL. */
   public enum Operator {

@@ -147,9 +147,9 @@ final class ListingQueries {
     String listKey = primaryKey.substring(0, pageIndex);
     String page = primaryKey.substring(pageIndex);
     String rows =
-        "FROM (SELECT statement_timestamp() AS %s) clock, %s t0, %s WHERE %s AND %s"
+        "FROM %s, %s t0, %s WHERE %s AND %s"
             .formatted(
-                CLOCK_VARIABLE,
+                Filter.CLOCK_SOURCE,
                 view.table().toSql(),
                 createJoinedRows(""),
                 createKeyCondition(listKey),

@@ -126,8 +126,7 @@ final class ViewInspector {
   }
 
   private static String createTrialQuery(CachedView view) {
-    String parameters =
-        "(SELECT NULL::text, NULL::timestamptz) w (primary_key, " + Filter.CLOCK_VARIABLE + ")";
+    String parameters = "(SELECT NULL::text) w (primary_key), " + Filter.CLOCK_SOURCE;
     if (view.listing() == null) {
       return "SELECT %s FROM %s LIMIT 0".formatted(view.createValueExpression(), parameters);
     }

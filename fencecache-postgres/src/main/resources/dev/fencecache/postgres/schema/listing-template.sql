@@ -1,6 +1,8 @@
 -- The body of one listing's refresh function. ListingScripts fills in the placeholders. Its parameters
 -- are those of fencecache.refresh_listing, and it returns the listing's next state.
+-- A query of users' tables qualifies these variables, since a column can have any name.
 #variable_conflict use_column
+<<refresh>>
 DECLARE
   prefix CONSTANT text := listing.key_prefix;
   is_round CONSTANT boolean := listing.state IN ('ready', 'current');
@@ -52,10 +54,10 @@ BEGIN
     IF NOT (${collationTest}) THEN
       RAISE 'a column of order_by has another collation; run "fencecache postgres install"';
     ELSIF listing.root_cursor IS NULL THEN
-      roots := ARRAY(${firstRoots} LIMIT chunk_size);
+      roots := ARRAY(${firstRoots} LIMIT refresh.chunk_size);
     ELSE
       roots := ARRAY(SELECT r.* FROM (SELECT listing.root_cursor COLLATE "default") w (primary_key),
-                            LATERAL (${nextRoots} LIMIT chunk_size) r);
+                            LATERAL (${nextRoots} LIMIT refresh.chunk_size) r);
     END IF;
     listing.root_cursor := roots[chunk_size];
   END IF;
@@ -86,7 +88,7 @@ BEGIN
              FROM (SELECT root COLLATE "default" FROM affected WHERE fencecache.check_deadline(deadline) OFFSET 0)
                   w (primary_key),
                   ${entrySource}
-            LIMIT entry_limit) END
+            LIMIT refresh.entry_limit) END
     INTO has_more, roots, new_entries;
   IF is_round AND (has_more OR new_entries IS NULL OR cardinality(new_entries) = entry_limit) THEN
     RAISE program_limit_exceeded USING MESSAGE = format('more than row_count=%s rows changed', max_row_count);
