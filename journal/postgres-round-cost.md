@@ -17,7 +17,7 @@ A digest hashes the `xmin` of the catalog rows behind a fingerprint. It is only 
 
 Reading found one trap. After `VACUUM FULL` of a catalog, a stored `ctid` can denote another row with the same `xmin`, since one transaction usually creates many tables. The digest therefore includes the catalogs' file nodes.
 
-**Not built: a check whose cost does not grow with the tables.** A prepared statement that names every table as a `regclass` constant is planned again after any change to one, so a value that is folded at planning would show a change for free. But a commit is visible before it sends its invalidations. Closing that window takes a scan of `pg_locks` (585), and a standby has no such evidence. A direct update of `pg_trigger` sends no invalidation at all, so one row per table would still be read. The estimate for a round with 1,000 tables was 1.5 times a small one instead of 2.8, for about 70 lines of session state in the freshness argument.
+**Not built: a check whose cost does not grow with the tables.** A prepared statement that names every table as a `regclass` constant is planned again after any change to one, so a value that is folded at planning would show a change for free. But a commit is visible before it sends its invalidations. Closing that window takes a scan of `pg_locks` (585), and a standby has no such evidence. A direct update of `pg_trigger` sends no invalidation at all, so one row per table would still be read. The estimate for a round with 1,000 tables was 1.5 times a small one instead of the measured 2.1, for about 70 lines of session state in the freshness argument.
 
 ## Skipped rounds
 
@@ -25,7 +25,7 @@ After a round that found nothing, the origin only compares the snapshot, the his
 
 ## Partitions
 
-A prepared statement locks and opens every partition. Above about 70 partitions per key, each key gets its own plan, as keys beside a locked partition already did.
+A prepared statement locks and opens every partition. Above about 70 partitions per key, each key gets its own plan, as keys beside a locked partition already did. With 1,500 partitions a miss fell from about 100 ms on a busy machine to 3.8 ms on a quiet one. The rest is mostly the digest's three rows per partition.
 
 ## Cleanup
 
@@ -40,7 +40,9 @@ The upsert probed `write_summary` twice and logged a row lock. Now one probe yie
 
 A standby ignores the hints that mark index entries dead, so a miss there visited every outbox row of its key since the last vacuum. A chunk that completes a snapshot now raises the key's `folded_number`. That relies on the row lock's order, so a view's key still visits its dead rows.
 
-An emptied list kept its summary forever. A fixed version for all empty lists would fall whenever a list is emptied. Instead, an empty list without writes takes the highest collected version of its view (`model/view_versions.pml`).
+With a writing transaction open for 7 minutes at 5,000 rows/s, the live outbox stayed at 30,000 to 51,000 rows, and a round at 462 buffers. The cleanup took 4.4 to 6.9 s a minute. Dead rows added 48 MB a minute to the outbox and 26 MB to the summaries, until the transaction ended.
+
+**A failed attempt: collecting emptied lists.** An empty list without writes took the highest collected version of its view. The model passed, because it has no cache. But that version rose without an invalidation, so a session read it from the primary and then a lower one from a cache. It was reverted. What remains is a contract change: an empty list could have no version, like an absent row, and its version would then fall when it is emptied.
 
 ## Trigger
 
@@ -62,4 +64,4 @@ The guards are a quarter of the cost for one row and a tenth for many, so the up
 | Bulk `INSERT`, three views | 51 | 334 | 269 | One statement for all view keys |
 | Bulk `UPDATE`, two of them affected | 66 | 264 | 238 | The same |
 
-Bulk writes stay far above 2.5 and 2 times the plain statement. Each recorded view key needs a heap row, a conflict check and three index entries, about 55, so two keys alone exceed that. Only invalidating the whole view would meet it, which moves the cost to the readers.
+In wall time that gain is within the noise. Bulk writes stay far above 2.5 and 2 times the plain statement. Each recorded view key needs a heap row, a conflict check and three index entries, about 55, so two keys alone exceed that. Only invalidating the whole view would meet it, which moves the cost to the readers.

@@ -6,7 +6,6 @@
  *
  * Writers take no lock on the key and commit in any order; only the root row is locked. The cleanup
  * moves writes from the outbox to the version row, and collects that row while the key is absent.
- * With IS_LIST an absent key is served as an empty list, whose version may also rise without a write.
  * Each of its statements has its own snapshot, and its commit is a later step.
  */
 
@@ -25,7 +24,7 @@ typedef Writer {
 
 Writer writers[WRITER_COUNT];
 Writes outbox, stored;
-byte last_number, started_count, empty_list_number;
+byte last_number, started_count;
 bool is_present = true, is_root_locked, is_marked;
 
 mtype collector = IDLE;
@@ -54,14 +53,6 @@ byte i; /* The argument of the current step. */
 #else
 #define MAY_SERVE !is_marked
 #endif
-
-#ifdef MUTANT_WRITTEN_EMPTY_LIST_SERVED
-#define MAY_SERVE_EMPTY true
-#else
-#define MAY_SERVE_EMPTY (!is_marked || outbox.count == 0)
-#endif
-
-#define EMPTY_VERSION (outbox.count + stored.count == 0 -> empty_list_number : VERSION)
 
 inline commit_write() {
   outbox.highest_number = GREATEST(outbox.highest_number, WRITER.number);
@@ -118,24 +109,6 @@ active proctype serve_and_clean() {
        served_version = VERSION;
        has_unserved_write = false
      }
-#ifdef IS_LIST
-  :: atomic {
-       !is_present && MAY_SERVE_EMPTY ->
-       assert((has_unserved_write -> EMPTY_VERSION > served_version : EMPTY_VERSION >= served_version));
-       served_version = EMPTY_VERSION;
-       has_unserved_write = false
-     }
-  :: atomic { outbox.count > 0 && is_marked && !IS_ROW_LOCKED -> is_marked = false }
-  /* Another key's summary is deleted. No open writer has a lower number than its version. */
-  :: atomic {
-       empty_list_number < last_number ->
-       empty_list_number++;
-       for (i : 0 .. WRITER_COUNT - 1) {
-         empty_list_number = (WRITER.number != 0 && WRITER.number <= empty_list_number -> WRITER.number - 1 : empty_list_number)
-       }
-       i = 0
-     }
-#endif
   :: atomic { is_present && is_marked && !IS_ROW_LOCKED -> is_marked = false }
   :: atomic {
        outbox.count > 0 && !IS_ROW_LOCKED ->
@@ -162,9 +135,6 @@ active proctype serve_and_clean() {
   :: atomic { collector == MARKING -> is_marked = true; end_collection() }
   :: atomic {
        collector == DELETING ->
-#if defined(IS_LIST) && !defined(MUTANT_EMPTY_LIST_NUMBER_KEPT)
-       empty_list_number = GREATEST(empty_list_number, stored.highest_number + stored.count);
-#endif
        stored.highest_number = 0;
        stored.count = 0;
        is_marked = false;

@@ -3,7 +3,6 @@ package dev.fencecache.postgres;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
-import dev.fencecache.postgres.schema.CachedView;
 import dev.fencecache.postgres.schema.Definition;
 import dev.fencecache.postgres.schema.KeyColumns;
 import java.sql.Connection;
@@ -47,15 +46,6 @@ final class ReadStatement {
     }
   }
 
-  /** Has the columns of {@code head}, which are the same for all keys. */
-  private static final String HEAD_QUERY =
-      """
-      SELECT b.history_id, b.position, b.snapshot, t.key_prefix, t.version_offset, t.fork_numbers,
-             t.fork_offsets, t.empty_list_number, %s AS delay
-        FROM (SELECT * FROM fencecache.batch ORDER BY position DESC LIMIT 1) b, fencecache.cached_table t
-       WHERE t.key_prefix = ? AND t.fingerprint_id = '%s' AND fencecache.is_tracked(t)
-         AND (SELECT definition_id FROM fencecache.installation) = ?::uuid""";
-
   private static final String RESULT_QUERY =
       """
       SELECT w.index, w.value, w.total_bytes, head.history_id, head.position, v.unsequenced_id,
@@ -63,47 +53,10 @@ final class ReadStatement {
              CASE WHEN v.unsequenced_id IS NOT NULL THEN head.key_prefix || w.primary_key END AS unsequenced_key,
              CASE WHEN v.unsequenced_id IS NOT NULL AND NOT pg_is_in_recovery()
                   THEN NOT (SELECT fencecache.has_current_history()) ELSE false END AS follows_history,
-             CASE WHEN v.is_collectable AND (%2$s) THEN head.key_prefix || w.primary_key END AS returned_key,
-             fencecache.compute_version(head.version_offset, head.fork_numbers, head.fork_offsets, %3$s)
+             CASE WHEN v.is_collectable AND w.value IS NOT NULL THEN head.key_prefix || w.primary_key END AS returned_key,
+             fencecache.compute_version(head.version_offset, head.fork_numbers, head.fork_offsets, v.write_number)
                + v.write_count AS version
-        FROM %1$s, fencecache.summarize_writes(head.key_prefix || w.primary_key, head.snapshot) v""";
-
-  /** A list with an outbox row may be empty again, but its version must not fall. */
-  private static final String LIST_RETURN_TEST =
-      "w.value <> '[]' OR EXISTS (SELECT FROM fencecache.outbox WHERE key = head.key_prefix || w.primary_key OFFSET 0)";
-
-  private static final String LIST_WRITE_NUMBER =
-      "CASE WHEN v.write_count = 0 AND w.value = '[]' THEN head.empty_list_number ELSE v.write_number END";
-
-  private static final String ONE_KEY_SOURCE =
-      """
-      (%s OFFSET 0) head,
-      (SELECT 1, primary_key, value, coalesce(octet_length(value), 0)
-         FROM (SELECT w.primary_key, %s AS value FROM (SELECT ?::text) w (primary_key) OFFSET 0) computed
-      ) w (index, primary_key, value, total_bytes)""";
-
-  /** The recursion computes one value per step, so that none is computed beyond the byte limit. */
-  private static final String MANY_KEY_SOURCES =
-      """
-      WITH RECURSIVE head AS MATERIALIZED (%s),
-      fetched (index, primary_key, value, total_bytes) AS (
-        SELECT 0, NULL::text, NULL::bytea, 0 FROM head
-        UNION ALL
-        SELECT previous.index + 1, w.primary_key, computed.value,
-               previous.total_bytes + coalesce(octet_length(computed.value), 0)
-          FROM fetched previous,
-               LATERAL (SELECT (?::text[])[previous.index + 1] OFFSET 0) w (primary_key),
-               LATERAL (SELECT %s OFFSET 0) computed (value)
-         WHERE previous.index < ? AND previous.total_bytes <= ?)
-      """;
-
-  /** Values are printed with the current labels and field names, not with the snapshot's. */
-  private static final String TYPE_CHECK =
-      """
-      ; SELECT true FROM fencecache.cached_table
-         WHERE key_prefix = %s AND fingerprint_id = '%s'
-           AND (fencecache.has_current_digest('prefix=' || key_prefix)
-                OR fingerprint = fencecache.list_facts(key_prefix))""";
+        FROM %s, fencecache.summarize_writes(head.key_prefix || w.primary_key, head.snapshot) v""";
 
   private final Target target;
   private final String oneKeySql;
@@ -115,8 +68,7 @@ final class ReadStatement {
       Duration lockTimeout,
       Duration statementTimeout) {
     this.target = target;
-    String head =
-        HEAD_QUERY.formatted(target.definition.createDelayExpression(), target.fingerprintId);
+    String head = createHeadQuery(target.definition.createDelayExpression(), target.fingerprintId);
     String value =
         "CASE WHEN w.primary_key IS NOT NULL THEN substr(%s, 1, %s) END"
             .formatted(
@@ -124,13 +76,11 @@ final class ReadStatement {
                 Limits.MAX_VALUE_BYTES + 1);
     oneKeySql =
         wrapQuery(
-            createResultQuery(ONE_KEY_SOURCE.formatted(head, value)),
-            lockTimeout,
-            statementTimeout);
+            RESULT_QUERY.formatted(createOneKeySource(head, value)), lockTimeout, statementTimeout);
     manyKeySql =
         wrapQuery(
-            MANY_KEY_SOURCES.formatted(head, value)
-                + createResultQuery("head JOIN fetched w ON w.index > 0"),
+            createManyKeySources(head, value)
+                + RESULT_QUERY.formatted("head JOIN fetched w ON w.index > 0"),
             lockTimeout,
             statementTimeout);
   }
@@ -161,18 +111,12 @@ final class ReadStatement {
         : resultSets.get(target.loadsIndexes ? 2 : 1);
   }
 
-  private String createResultQuery(String sources) {
-    return target.definition instanceof CachedView view && view.list() && view.listing() == null
-        ? RESULT_QUERY.formatted(sources, LIST_RETURN_TEST, LIST_WRITE_NUMBER)
-        : RESULT_QUERY.formatted(sources, "w.value IS NOT NULL", "v.write_number");
-  }
-
   private String wrapQuery(String query, Duration lockTimeout, Duration statementTimeout) {
     String prefix = Sql.quoteLiteral(target.definition.keyPrefix());
     return Sql.wrapInTransaction(
         (target.loadsIndexes ? "SELECT fencecache.load_indexes(" + prefix + ");" : "")
             + query
-            + (target.hasUserType ? TYPE_CHECK.formatted(prefix, target.fingerprintId) : ""),
+            + (target.hasUserType ? createTypeCheck(prefix, target.fingerprintId) : ""),
         listSettings(
             "lock_timeout=" + lockTimeout.toMillis(),
             "statement_timeout=" + statementTimeout.toMillis()));
@@ -191,5 +135,52 @@ final class ReadStatement {
                 "extra_float_digits=1"),
             Stream.of(otherSettings))
         .toArray(String[]::new);
+  }
+
+  /** Has the columns of {@code head}, which are the same for all keys. */
+  private static String createHeadQuery(String delay, String fingerprintId) {
+    return """
+      SELECT b.history_id, b.position, b.snapshot, t.key_prefix, t.version_offset, t.fork_numbers,
+             t.fork_offsets, %s AS delay
+        FROM (SELECT * FROM fencecache.batch ORDER BY position DESC LIMIT 1) b, fencecache.cached_table t
+       WHERE t.key_prefix = ? AND t.fingerprint_id = '%s' AND fencecache.is_tracked(t)
+         AND (SELECT definition_id FROM fencecache.installation) = ?::uuid"""
+        .formatted(delay, fingerprintId);
+  }
+
+  private static String createOneKeySource(String head, String value) {
+    return """
+      (%s OFFSET 0) head,
+      (SELECT 1, primary_key, value, coalesce(octet_length(value), 0)
+         FROM (SELECT w.primary_key, %s AS value FROM (SELECT ?::text) w (primary_key) OFFSET 0) computed
+      ) w (index, primary_key, value, total_bytes)"""
+        .formatted(head, value);
+  }
+
+  /** The recursion computes one value per step, so that none is computed beyond the byte limit. */
+  private static String createManyKeySources(String head, String value) {
+    return """
+      WITH RECURSIVE head AS MATERIALIZED (%s),
+      fetched (index, primary_key, value, total_bytes) AS (
+        SELECT 0, NULL::text, NULL::bytea, 0 FROM head
+        UNION ALL
+        SELECT previous.index + 1, w.primary_key, computed.value,
+               previous.total_bytes + coalesce(octet_length(computed.value), 0)
+          FROM fetched previous,
+               LATERAL (SELECT (?::text[])[previous.index + 1] OFFSET 0) w (primary_key),
+               LATERAL (SELECT %s OFFSET 0) computed (value)
+         WHERE previous.index < ? AND previous.total_bytes <= ?)
+      """
+        .formatted(head, value);
+  }
+
+  /** Values are printed with the current labels and field names, not with the snapshot's. */
+  private static String createTypeCheck(String prefix, String fingerprintId) {
+    return """
+      ; SELECT true FROM fencecache.cached_table
+         WHERE key_prefix = %s AND fingerprint_id = '%s'
+           AND (fencecache.has_current_digest('prefix=' || key_prefix)
+                OR fingerprint = fencecache.list_facts(key_prefix))"""
+        .formatted(prefix, fingerprintId);
   }
 }

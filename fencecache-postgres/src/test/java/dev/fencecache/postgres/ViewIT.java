@@ -158,40 +158,22 @@ class ViewIT extends ViewFixture {
     assertThat(origin.read("seller:2").version()).isGreaterThan(version);
   }
 
+  /** A cache can serve the earlier answer later, so a version must not change without a write. */
   @Test
-  void collectsSummaryOfEmptyListWithoutLoweringItsVersion() throws Exception {
+  void keepsVersionsOfEmptyListsThroughCleanup() throws Exception {
     closeResource(origin);
     origin = startOriginWithFrequentCleanup();
-    long fullVersion = origin.read("top:7").version();
     runSql("UPDATE product SET category_id = 8");
-    long emptyVersion = origin.read("top:7").version();
+    long emptiedVersion = origin.read("top:7").version();
+    long unwrittenVersion = origin.read("top:9").version();
 
     waitForRowCount("outbox", 0);
-    waitForRowCount("write_summary WHERE key = 'top:7'", 0);
+    for (int pass = 0; pass < 5; pass++) {
+      changeOwnSchema("SELECT fencecache.collect_versions('top:', 1000)");
+    }
 
-    long collectedVersion = origin.read("top:7").version();
-    assertThat(origin.readText("top:7")).isEqualTo("[]");
-    assertThat(emptyVersion).isGreaterThan(fullVersion).isLessThanOrEqualTo(collectedVersion);
-    runSql("UPDATE product SET category_id = 7");
-    assertThat(origin.read("top:7").version()).isGreaterThan(collectedVersion);
-  }
-
-  @Test
-  void endsCollectionOfListThatWasWrittenAndIsEmptyAgain() throws Exception {
-    closeResource(origin);
-    origin = startOriginWithFrequentCleanup();
-    beginTransaction("SELECT pg_current_xact_id()");
-    runSql("UPDATE product SET category_id = 8");
-    String markedRows = "write_summary WHERE key = 'top:7' AND absent_since IS NOT NULL";
-    waitForRowCount(markedRows, 1);
-    closeResource(origin);
-    runSql("UPDATE product SET category_id = 7");
-    runSql("UPDATE product SET category_id = 8");
-    origin = startPrimaryOrigin();
-
-    assertThat(origin.readText("top:7")).isEqualTo("[]");
-
-    assertThat(queryLong(connection, "SELECT count(*) FROM fencecache." + markedRows)).isZero();
+    assertThat(origin.read("top:7").version()).isEqualTo(emptiedVersion);
+    assertThat(origin.read("top:9").version()).isEqualTo(unwrittenVersion);
   }
 
   @Test

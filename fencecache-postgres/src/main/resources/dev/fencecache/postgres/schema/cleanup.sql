@@ -169,23 +169,17 @@ END $$;
 
 -- Does the same for a view, whose writers take no lock. One visit notes its own transaction id in
 -- absent_since, and a visit after the end of all earlier transactions deletes the summary. Returns the
--- number of rows of both kinds. An empty list is a value, so it gets a version that is at least its last
--- one, and below that of every write to come.
+-- number of rows of both kinds.
 CREATE OR REPLACE FUNCTION fencecache.collect_view_summaries(
-  cached fencecache.cached_table, absent_keys text[], last_number bigint, oldest_open_id xid8) RETURNS integer LANGUAGE plpgsql AS $$
+  absent_keys text[], last_number bigint, oldest_open_id xid8) RETURNS integer LANGUAGE plpgsql AS $$
 DECLARE
   deleted_row_count integer;
   marked_row_count integer;
-  highest_number bigint;
 BEGIN
-  WITH deleted AS (
-    DELETE FROM fencecache.write_summary s
-     WHERE key = ANY (absent_keys) AND absent_since < oldest_open_id
-       AND NOT EXISTS (SELECT FROM fencecache.outbox WHERE key = s.key OFFSET 0)
-    RETURNING write_number + write_count AS number)
-  SELECT count(*), max(number) INTO deleted_row_count, highest_number FROM deleted;
-  UPDATE fencecache.cached_table SET empty_list_number = highest_number
-   WHERE key_prefix = cached.key_prefix AND empty_list_number < highest_number;
+  DELETE FROM fencecache.write_summary s
+   WHERE key = ANY (absent_keys) AND absent_since < oldest_open_id
+     AND NOT EXISTS (SELECT FROM fencecache.outbox WHERE key = s.key OFFSET 0);
+  GET DIAGNOSTICS deleted_row_count = ROW_COUNT;
   UPDATE fencecache.write_summary SET absent_since = pg_current_xact_id()
    WHERE key = ANY (absent_keys) AND absent_since IS NULL AND write_number + write_count <= last_number;
   GET DIAGNOSTICS marked_row_count = ROW_COUNT;
@@ -205,7 +199,7 @@ END $$;
 
 -- Visits the next chunk of a prefix's summaries, and returns whether that found much to do. The summary
 -- of an absent key can go once no permit precedes its edit, and every write to come has a number above
--- its version.
+-- its version. An empty list is a value, and keeps its version.
 CREATE OR REPLACE FUNCTION fencecache.collect_versions(prefix text, chunk_size integer) RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -224,8 +218,7 @@ BEGIN
   END IF;
   SELECT * INTO cached FROM fencecache.cached_table t
    WHERE key_prefix = prefix AND fencecache.is_tracked(t);
-  IF NOT FOUND OR (cached.definition::json ->> 'list' = 'true'
-                   AND EXISTS (SELECT FROM fencecache.listing WHERE key_prefix = prefix)) THEN
+  IF NOT FOUND OR cached.definition::json ->> 'list' = 'true' THEN
     RETURN false;
   END IF;
   SELECT array_agg(key ORDER BY key),
@@ -239,7 +232,7 @@ BEGIN
   absent_keys := fencecache.list_absent_keys(cached, absent_keys);
   IF absent_keys <> '{}' THEN
     changed_row_count := CASE cached.definition::json ->> 'kind'
-      WHEN 'view' THEN fencecache.collect_view_summaries(cached, absent_keys, last_number, oldest_open_id)
+      WHEN 'view' THEN fencecache.collect_view_summaries(absent_keys, last_number, oldest_open_id)
       ELSE fencecache.collect_table_summaries(cached, absent_keys, last_number) END;
     PERFORM nextval('fencecache.write_number')
        FROM (SELECT max(write_number + write_count) FROM fencecache.write_summary

@@ -3,9 +3,6 @@
 -- The virtual ids of open transactions that can have written without the trigger. See track_open_writers.
 ALTER TABLE fencecache.cached_table ADD unrecorded_writers text[] NOT NULL DEFAULT '{}';
 
--- Stands for the writes of an empty list that has none, or whose summary was collected.
-ALTER TABLE fencecache.cached_table ADD empty_list_number bigint NOT NULL DEFAULT 0;
-
 -- The versions of pg_class rows that confirm_migration has accepted.
 CREATE TABLE fencecache.confirmed_class (class_id oid PRIMARY KEY, row_version xid NOT NULL);
 

@@ -150,7 +150,7 @@ RETURNS void LANGUAGE sql AS $$
      SET version_offset =
            greatest(fencecache.compute_version(t, nextval('fencecache.write_number')) + version_increase,
                     fencecache.get_clock_version()),
-         fork_numbers = '{}', fork_offsets = '{}', empty_list_number = 0
+         fork_numbers = '{}', fork_offsets = '{}'
    WHERE true;
   UPDATE fencecache.history
      SET ancestor_ids = '{}', fork_positions = '{}',
