@@ -201,6 +201,36 @@ class RespPermitTest {
   }
 
   @Test
+  void limitsCommitsInFlightToWhatSerialDatabaseAppliesInTime() {
+    // An origin refuses a commit that has waited for two seconds.
+    assertThat(50 * findMaxInFlightCount(/* commitMillis= */ 50)).isLessThan(2000);
+  }
+
+  @Test
+  void raisesCommitsInFlightWhileTheyAreFast() {
+    assertThat(findMaxInFlightCount(/* commitMillis= */ 0)).isGreaterThan(200);
+  }
+
+  private int findMaxInFlightCount(int commitMillis) {
+    caller.channel().freezeTime();
+    client.pipelinesCommits = true;
+    client.paused = true;
+    caller.sendCommands(
+        IntStream.range(0, 1000)
+            .mapToObj(index -> createPut("key" + index, "1"))
+            .toArray(String[]::new));
+    int maxInFlightCount = 0;
+    while (!client.pendingCalls.isEmpty()) {
+      maxInFlightCount = Math.max(maxInFlightCount, client.pendingCalls.size());
+      caller.channel().advanceTimeBy(commitMillis, TimeUnit.MILLISECONDS);
+      client.pendingCalls.removeFirst().run();
+      caller.receiveText();
+    }
+    assertThat(client.commitOptions).hasSize(1000);
+    return maxInFlightCount;
+  }
+
+  @Test
   void commitsTransactionWhoseKeysAndValuesAreKeywords() {
     client.putRow("PUT", "1");
 

@@ -6,6 +6,7 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Permit;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -27,6 +28,14 @@ public final class CommandQueue {
   /** A commit's timeout runs while it waits, so this many serial commits must fit within it. */
   private static final int MAX_WAITING_COMMIT_COUNT = 16;
 
+  /**
+   * The database can apply a pipeline serially. So a commit that takes longer than this lowers the
+   * number in flight, and a faster one raises it.
+   */
+  private static final long TARGET_COMMIT_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final int MIN_COMMIT_WINDOW = 16;
+
   /** The connection that receives the replies. */
   public interface Output {
     boolean isWritable();
@@ -46,6 +55,7 @@ public final class CommandQueue {
   private final Set<Key> startedCommitKeys = new HashSet<>();
   private ClusterClient client;
   private int waitingCommitCount;
+  private int commitWindow = MIN_COMMIT_WINDOW;
   private long byteCount;
   private long replyCount;
   private boolean advancing;
@@ -200,6 +210,8 @@ public final class CommandQueue {
       byteCount -= command.getByteCount();
       if (command instanceof CommitCommand commit) {
         commit.getTransaction().writes().forEach(write -> startedCommitKeys.remove(write.key()));
+        int step = commit.getAgeNanos() <= TARGET_COMMIT_NANOS ? 1 : -1;
+        commitWindow = Math.clamp(commitWindow + step, MIN_COMMIT_WINDOW, MAX_COMMAND_COUNT);
       }
     }
   }
@@ -233,6 +245,7 @@ public final class CommandQueue {
     return previous instanceof CommitCommand predecessor
         && command instanceof CommitCommand commit
         && client.canPipelineCommits()
+        && started.size() < commitWindow
         && commit.canFollow(predecessor)
         && commit.getTransaction().writes().stream()
             .noneMatch(write -> startedCommitKeys.contains(write.key()));

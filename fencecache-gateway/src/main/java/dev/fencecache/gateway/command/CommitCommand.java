@@ -85,6 +85,10 @@ public final class CommitCommand extends Command {
     return requireNonNull(countingDelete).countExistingRows();
   }
 
+  long getAgeNanos() {
+    return queue.readNanos() - arrivedAtNanos;
+  }
+
   TransactionRequest getTransaction() {
     return transaction;
   }
@@ -184,7 +188,7 @@ public final class CommitCommand extends Command {
         .getClient()
         .commit(
             attempt,
-            CommitOptions.ofQueuedCommit(predecessorId, queue.readNanos() - arrivedAtNanos),
+            CommitOptions.ofQueuedCommit(predecessorId, getAgeNanos()),
             Callbacks.of(
                 callback::onResult,
                 failure -> {
