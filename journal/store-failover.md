@@ -92,3 +92,7 @@ The leader's process is stopped for 50 ms of every 100, while eight callers send
 The times are rounded up to 0.5 s. Up to 33 of the late commits come after them. A successor must still have been fast for 5 s, so that the shorter windows cause no transfers among members that are all busy.
 
 A leader in a zone that is 30 ms away was never replaced. Each member now pings its peers ten times a second and keeps each window's shortest round trip, which queues and a busy event loop do not raise. Packet loss does not raise it either, and is not detected.
+
+At first all three measures used the three short windows. A leader 30 ms away then handed over after 2.1 s, with no commit above 126 ms. But a test with 384 commits of 1 MiB saw a change of leader on a busy machine. Its nodes' logs were not kept, so the handover is only the likely cause. Followers measure no sync lag, and their mutual link carries no entries, so they look fast during any such burst. Syncs and round trips therefore need 5 s, during which commits continue.
+
+With the leader's host lost, at 120 row writes a second, the slowest commit took 370 ms and no call failed.

@@ -14,6 +14,8 @@ import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Topology;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,8 +43,12 @@ class LongLogRestartIT {
               .build()) {
         Transaction first = Transaction.builder().put("first", new byte[] {1}).build();
         long firstPosition = client.commit(first).getPosition();
+        // A change of leader can make the positions jump.
+        var versionsByKey = new HashMap<String, Long>();
         for (int index = 0; index < HEAP_MEBIBYTES; index++) {
-          client.commitValue("large:" + (index % KEY_COUNT), new byte[Limits.MAX_VALUE_BYTES]);
+          String key = "large:" + (index % KEY_COUNT);
+          versionsByKey.put(
+              key, client.commitValue(key, new byte[Limits.MAX_VALUE_BYTES]).getVersion());
         }
         String leaderId = cluster.findLeader().orElseThrow();
 
@@ -56,11 +62,11 @@ class LongLogRestartIT {
 
         assertThat(client.commit(first).getPosition()).isEqualTo(firstPosition);
         assertThat(client.get("first", ReadOptions.primary()).getValue()).containsExactly(1);
-        String lastKey = "large:" + ((HEAP_MEBIBYTES - 1) % KEY_COUNT);
-        assertThat(client.get(lastKey, ReadOptions.primary()).getVersion())
-            .isEqualTo(firstPosition + HEAP_MEBIBYTES);
+        versionsByKey.forEach(
+            (key, version) ->
+                assertThat(client.get(key, ReadOptions.primary()).getVersion()).isEqualTo(version));
         assertThat(client.commitValue("last", new byte[0]).getPosition())
-            .isGreaterThan(firstPosition + HEAP_MEBIBYTES);
+            .isGreaterThan(Collections.max(versionsByKey.values()));
       }
     }
   }

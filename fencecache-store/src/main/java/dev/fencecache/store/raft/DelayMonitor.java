@@ -43,10 +43,13 @@ final class DelayMonitor {
 
   private static final long WINDOW_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** A leader is slow after this many slow windows. */
-  private static final int SLOW_WINDOW_COUNT = 3;
+  /** A leader is slow once its process was paused in this many successive windows. */
+  private static final int PAUSED_WINDOW_COUNT = 3;
 
-  /** A successor must have been fast for this many. */
+  /**
+   * A successor must have been fast for this many. Slow syncs and round trips count only after as
+   * many, because a burst of large commits causes them on the leader alone.
+   */
   private static final int WINDOW_COUNT = 10;
 
   private static final int MIN_SLOW_PERCENT = 40;
@@ -62,6 +65,8 @@ final class DelayMonitor {
   private final List<Delay> windows = new ArrayList<>();
   private long windowNanos;
   private long stalledNanos;
+  private long pausedNanos;
+  private long pausedWindowCount;
   private long roundTripNanos = NO_ROUND_TRIP;
   private long syncLagNanos;
   private long ineligibleNanos;
@@ -76,6 +81,7 @@ final class DelayMonitor {
     syncLagNanos = isSyncLagging ? syncLagNanos + elapsedNanos : 0;
     stalledNanos +=
         syncLagNanos > MAX_SYNC_LAG_NANOS ? elapsedNanos : elapsedNanos - SAMPLE_INTERVAL.toNanos();
+    pausedNanos += elapsedNanos - SAMPLE_INTERVAL.toNanos();
     windowNanos += elapsedNanos;
     if (windowNanos < WINDOW_NANOS) {
       return false;
@@ -89,6 +95,9 @@ final class DelayMonitor {
       windows.removeFirst();
     }
     ineligibleNanos = Math.max(0, ineligibleNanos - windowNanos);
+    pausedWindowCount =
+        100 * pausedNanos / windowNanos >= MIN_SLOW_PERCENT ? pausedWindowCount + 1 : 0;
+    pausedNanos = 0;
     windowNanos = 0;
     stalledNanos = 0;
     roundTripNanos = NO_ROUND_TRIP;
@@ -102,8 +111,9 @@ final class DelayMonitor {
 
   /** Returns whether this member has been slow in each of the last windows. */
   synchronized boolean isSlow() {
-    return windows.size() >= SLOW_WINDOW_COUNT
-        && listLastWindows().stream().allMatch(delay -> delay.isStalled() || delay.isDistant());
+    return pausedWindowCount >= PAUSED_WINDOW_COUNT
+        || (windows.size() == WINDOW_COUNT
+            && windows.stream().allMatch(delay -> delay.isStalled() || delay.isDistant()));
   }
 
   /** Records that this member has given up leadership because it was slow. */
@@ -122,10 +132,12 @@ final class DelayMonitor {
 
   /** Returns whether a member that reports {@code delay} has at most half of this one's. */
   synchronized boolean isFasterSuccessor(Delay delay) {
-    return isSlow() && listLastWindows().stream().allMatch(delay::improvesOn);
+    return isSlow() && listSlowWindows().stream().allMatch(delay::improvesOn);
   }
 
-  private List<Delay> listLastWindows() {
-    return windows.subList(windows.size() - SLOW_WINDOW_COUNT, windows.size());
+  private List<Delay> listSlowWindows() {
+    return pausedWindowCount >= PAUSED_WINDOW_COUNT
+        ? windows.subList(windows.size() - PAUSED_WINDOW_COUNT, windows.size())
+        : windows;
   }
 }

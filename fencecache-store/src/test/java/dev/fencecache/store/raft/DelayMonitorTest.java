@@ -37,7 +37,7 @@ class DelayMonitorTest {
   @ParameterizedTest
   @CsvSource({"30, 30, true", "30, 1, false", "14, 14, false"})
   void isSlowOnlyIfBothPeersAreDistant(int firstMillis, int secondMillis, boolean isSlow) {
-    for (int pingCount = 0; pingCount < 15; pingCount++) {
+    for (int pingCount = 0; pingCount < 50; pingCount++) {
       monitor.recordRoundTrip(Duration.ofMillis(firstMillis).toNanos());
       monitor.recordRoundTrip(Duration.ofMillis(secondMillis).toNanos());
       recordSamples(20, 5, false);
@@ -48,6 +48,17 @@ class DelayMonitorTest {
     assertThat(monitor.isFasterSuccessor(new Delay(10, 16))).isFalse();
     assertThat(monitor.isFasterSuccessor(new Delay(40, 0))).isFalse();
     assertThat(monitor.isFasterSuccessor(Delay.INELIGIBLE)).isFalse();
+  }
+
+  @Test
+  void ignoresBurstOfSlowSyncsAndRoundTrips() {
+    recordSamples(1000, 5, false);
+    for (int pingCount = 0; pingCount < 40; pingCount++) {
+      monitor.recordRoundTrip(Duration.ofMillis(50).toNanos());
+      recordSamples(20, 5, true);
+    }
+
+    assertThat(monitor.isSlow()).isFalse();
   }
 
   @Test
