@@ -130,3 +130,19 @@ def test_write_without_trigger_flag_is_noticed_next_to_grant(database: Database,
         GRANT SELECT ON product TO PUBLIC""")
 
     assert wait_until(lambda: connection.get("product:1") != old_value, 6)
+
+
+@expect_failure("a trigger that no round sees leaves no trace in the catalog")
+def test_write_that_a_temporary_outbox_trigger_discards_is_noticed(database: Database, cluster: Cluster) -> None:
+    database.run_sql("CREATE TABLE product (id int PRIMARY KEY, price int); INSERT INTO product VALUES (1, 10)")
+    database.run_sql("CREATE FUNCTION discard_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'")
+    database.serve_table("product", cluster)
+    connection = cluster.connect_gateway()
+    old_value = connection.get("product:1")
+
+    database.run_sql("""
+        CREATE TRIGGER discard BEFORE INSERT ON fencecache.outbox FOR EACH ROW EXECUTE FUNCTION discard_row();
+        UPDATE product SET price = 77;
+        DROP TRIGGER discard ON fencecache.outbox""")
+
+    assert wait_until(lambda: connection.get("product:1") != old_value, 6)

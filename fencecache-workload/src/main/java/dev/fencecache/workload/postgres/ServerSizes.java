@@ -31,7 +31,7 @@ record ServerSizes(long tableBytes, long bufferBytes, long walBytes) {
         "shared_buffers = " + (bufferBytes >> 20) + "MB",
         "min_wal_size = " + (walBytes >> 20) + "MB",
         "max_wal_size = " + (walBytes >> 20) + "MB",
-        "max_slot_wal_keep_size = " + (4 * walBytes >> 20) + "MB");
+        "max_slot_wal_keep_size = " + ((4 * walBytes) >> 20) + "MB");
   }
 
   /**
