@@ -29,6 +29,14 @@ Wrong guess: that a loop's CPU time shows its load. On a contended host a satura
 - A second, faster HTTP parser could disagree with Netty's. Instead a `GET` is not decoded if everything after its target equals an earlier request of the connection. A client that changes a header in each request does not gain.
 - The listeners use `TlsRecordCodec`, as the cluster's connections do.
 
+## Results
+
+[The benchmarks](../docs/benchmarks.md#a-gateway-against-valkey-and-nginx) have the figures of all changes together. They were not measured one by one, and nothing was measured with TLS. An early run with the loops alone gave 1.2 times the old `GET` rate and 1.7 times the pipeline's, and no gain for `MGET`, whose keys all went to the client's loop.
+
+Over HTTP the gateway used 3.0 CPUs, and over RESP only 1.8 to 1.9. `schedstat` showed two or three saturated loops on one CPU for seconds, each waiting half of the time or more, while another allowed CPU ran none of them. The other CPUs of the machine were busy, so the guess is that the kernel had stopped searching for an idle one at a wake-up. Valkey's threads spin, and did not suffer from it. Single runs of 4 s with a profiler attached reached 172,000 `GET`s and 1.3 million `MGET` keys a second. The next steps are a run on a quiet machine, and then CPU affinity for saturated loops.
+
+In that profile of `GET`, the kernel has 65% of the CPU and the near cache's memory accesses about 9%, so little is left to gain per request. For `MGET` they have 44% and 25%.
+
 ## Measuring
 
 `wrk` starts each thread before it initializes the next. A script that prepared 100,000 requests per thread made three CPUs appear to use 5.3, and inflated the rate as much.

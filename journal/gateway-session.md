@@ -22,7 +22,7 @@ The member list could not be the roster: a drained gateway still serves, a dead 
 
 ## Cost
 
-`scripts/bench-gateways`, on a 32-vCPU AMD EPYC VM whose host was busy. Three alternating runs, in order:
+`scripts/bench-gateways session`, on a 32-vCPU AMD EPYC VM whose host was busy. Three alternating runs, in order:
 
 | Gateways | Measure | `shared_session` off | On |
 |---|---|---|---|
