@@ -16,7 +16,7 @@ The figures come from `scripts/bench-postgres`, on PostgreSQL 15. Runs on six re
 | Plans, predecessors, no group timer | 22 to 27 | | 0.65 to 0.73 | |
 | Catalog digests, rounds without a check, series | 16 to 17 | 10 and 13 | 0.82 to 0.92 | 0.65 and 0.76 |
 
-The changes in one row were not measured apart. The first row gained little latency because a round had meanwhile grown to 5 ms.
+The changes in one row were not measured apart. The last row precedes the fix of the five round trips below, and the gateway's window. The first row gained little latency because a round had meanwhile grown to 5 ms.
 
 **Plans.** A single write runs one prepared statement between two short functions. That path decides only that a write is applied. Anything else rolls back or changes nothing, and the general function then finds the outcome, so refusals are still decided in one place. The server generates the statement with the general path's functions. The origin keeps it, and each transaction verifies it under the table's lock. Moving the permit's check from before the write to after it, and merging the checks into one query, saved 16% of the SQL time in an interleaved `pgbench` run. The price is an error in the server's log for each superseded write.
 
@@ -29,6 +29,8 @@ Partitioned tables get no plan, because a generic plan locks every partition. No
 **Rounds without a check.** A round that only receipts await skips the catalog if every transaction since the last batch was a commit without user code, a draw or a round. A draw then needs no round. This makes a commit independent of the number of tables only while nobody else writes. A barrier for synchronous standbys also counts as another transaction. Skipping the check for every receipt was rejected: a write could then [precede an earlier migration](bugs/postgres-write-preceded-earlier-migration.md).
 
 **Series.** Pipelined commits that cannot share a transaction run back to back on one connection.
+
+**The gateway's window.** With 256 commits in flight, a table with a 10 ms trigger would have exceeded their timeouts. A connection now starts with 16, and adapts that number to commits of at most 0.5 s.
 
 ## What failed
 
