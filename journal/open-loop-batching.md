@@ -38,6 +38,10 @@ The median commit took 30 ms instead of 20. With 80 nodes at scale 0.1, where on
 
 From 2.4 million reads/s the generator's one thread was the limit: its own p99 lateness was 27 ms, of a total of 32.
 
+## A measurement that includes a pause
+
+The first detector kept the delay for 32 measurement intervals whenever the rate did not fall. After a pause, or in a JVM that was still compiling, the measured rate was below even that of delayed callers, so a closed loop stayed delayed for seconds. In one noisy pair of `bench operations`, asynchronous reads fell from 98,000 to 75,000 a second. Trials now start at one interval and double, and a rate above the measured one ends them too. The results above precede that.
+
 ## What did not matter
 
 - **A wrong guess from a profile.** One compiled method had a fifth of a client's samples in `ListItr.next`, and in another run in `SubmissionQueue.submit`. The sampled addresses showed ordinary cache misses, led by the header and the entry of a session's table of floors. Those loads now overlap. That change was not timed by itself.

@@ -9,14 +9,15 @@ import java.time.Duration;
  * there. Not thread-safe.
  *
  * <p>It alternates between a measurement and a trial. After each trial that fails, the next
- * measurement is twice as long, so a closed loop is almost never delayed.
+ * measurement is twice as long, so a closed loop is almost never delayed. After each that succeeds,
+ * the next trial is, so one measurement that was too low costs little.
  */
 public final class OpenLoopDetector {
 
   private static final int MIN_MEASURED_COUNT = 512;
   private static final long MIN_MEASUREMENT_NANOS = Duration.ofMillis(25).toNanos();
   private static final int MAX_MEASUREMENT_FACTOR = 256;
-  private static final int INTERVALS_PER_TRIAL = 32;
+  private static final int MAX_TRIAL_INTERVAL_COUNT = 32;
   // A trial fails if an interval lacks this share of the arrivals, beyond their random variation.
   private static final double MAX_LOSS_SHARE = 0.1;
   private static final double STANDARD_DEVIATION_COUNT = 3;
@@ -27,6 +28,7 @@ public final class OpenLoopDetector {
   private long intervalStartNanos;
   private long arrivalCount;
   private int measurementFactor = 1;
+  private int trialIntervalCount = 1;
   // 0 during a measurement.
   private int remainingIntervalCount;
 
@@ -59,7 +61,7 @@ public final class OpenLoopDetector {
     arrivalsPerNanosecond = (double) arrivalCount / (double) elapsedNanos;
     if (arrivalsPerNanosecond >= minArrivalsPerNanosecond) {
       intervalNanos = elapsedNanos / measurementFactor;
-      remainingIntervalCount = INTERVALS_PER_TRIAL;
+      remainingIntervalCount = trialIntervalCount;
     }
     startInterval(nowNanos);
   }
@@ -71,14 +73,22 @@ public final class OpenLoopDetector {
         MAX_LOSS_SHARE * expectedCount
             + STANDARD_DEVIATION_COUNT * Math.sqrt(arrivalsPerNanosecond * (double) intervalNanos);
     if (expectedCount - (double) arrivalCount > toleratedCount) {
-      boolean failedAtOnce = remainingIntervalCount == INTERVALS_PER_TRIAL;
+      boolean failedAtOnce = remainingIntervalCount == trialIntervalCount;
+      trialIntervalCount = failedAtOnce ? 1 : trialIntervalCount;
       measurementFactor =
           failedAtOnce ? Math.min(MAX_MEASUREMENT_FACTOR, 2 * measurementFactor) : 1;
+      remainingIntervalCount = 0;
+      startInterval(nowNanos);
+    } else if ((double) arrivalCount
+            - arrivalsPerNanosecond * (double) Math.max(elapsedNanos, intervalNanos)
+        > toleratedCount) {
+      // The measurement included a pause, or the load has risen, so it cannot show a loss.
       remainingIntervalCount = 0;
       startInterval(nowNanos);
     } else if (elapsedNanos >= intervalNanos) {
       if (--remainingIntervalCount == 0) {
         measurementFactor = 1;
+        trialIntervalCount = Math.min(MAX_TRIAL_INTERVAL_COUNT, 2 * trialIntervalCount);
       }
       startInterval(nowNanos);
     }

@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OpenLoopDetectorTest {
   private static final long DURATION_NANOS = 60_000_000_000L;
@@ -39,6 +40,21 @@ class OpenLoopDetectorTest {
     }
 
     assertThat((double) roundCount * (double) roundTripNanos / DURATION_NANOS).isGreaterThan(0.98);
+  }
+
+  /** A measurement that includes a pause is below even the rate of the delayed callers. */
+  @ParameterizedTest
+  @ValueSource(longs = {20_000_000, 100_000_000, 200_000_000})
+  void costsCallersThatAwaitEachReplyLittleAfterAPause(long pauseNanos) {
+    long roundTripNanos = 500_000;
+    long busyNanos = 1_000_000_000;
+    long roundCount = 0;
+    for (long nowNanos = pauseNanos; nowNanos < pauseNanos + busyNanos; roundCount++) {
+      nowNanos += roundTripNanos + (detector.isDelayAllowed() ? DELAY_NANOS : 0);
+      detector.recordArrivals(128, nowNanos);
+    }
+
+    assertThat((double) (roundCount * roundTripNanos) / (double) busyNanos).isGreaterThan(0.95);
   }
 
   @Test

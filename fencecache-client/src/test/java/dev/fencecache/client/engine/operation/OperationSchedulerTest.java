@@ -22,9 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/**
- * Each test starts after a second of independent calls, during which the scheduler began to poll.
- */
+/** Each test starts after 2.5 s of independent calls, during which the scheduler began to poll. */
 class OperationSchedulerTest {
   private static final Duration MAX_DELAY = Duration.ofMillis(2);
   private static final Duration CALL_INTERVAL = Duration.ofNanos(100_000);
@@ -44,7 +42,7 @@ class OperationSchedulerTest {
   @BeforeEach
   void startPolling() {
     scheduler.enablePolling(MAX_DELAY, () -> callerMayWait);
-    submitCalls(10_000, () -> {});
+    submitCalls(25_000, () -> {});
     network.runFor(MAX_DELAY);
     startTimes.clear();
     maxWaitNanos = 0;
