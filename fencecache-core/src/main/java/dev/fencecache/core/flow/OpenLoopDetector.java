@@ -53,6 +53,18 @@ public final class OpenLoopDetector {
     }
   }
 
+  /** Ends the delay, because the caller has seen that the arrivals wait for it. */
+  public void failTrial(long nowNanos) {
+    if (isDelayAllowed()) {
+      boolean failedAtOnce = remainingIntervalCount == trialIntervalCount;
+      trialIntervalCount = failedAtOnce ? 1 : trialIntervalCount;
+      measurementFactor =
+          failedAtOnce ? Math.min(MAX_MEASUREMENT_FACTOR, 2 * measurementFactor) : 1;
+      remainingIntervalCount = 0;
+      startInterval(nowNanos);
+    }
+  }
+
   private void continueMeasurement(long elapsedNanos, long nowNanos) {
     if (arrivalCount < (long) MIN_MEASURED_COUNT * measurementFactor
         || elapsedNanos < MIN_MEASUREMENT_NANOS * measurementFactor) {
@@ -73,12 +85,7 @@ public final class OpenLoopDetector {
         MAX_LOSS_SHARE * expectedCount
             + STANDARD_DEVIATION_COUNT * Math.sqrt(arrivalsPerNanosecond * (double) intervalNanos);
     if (expectedCount - (double) arrivalCount > toleratedCount) {
-      boolean failedAtOnce = remainingIntervalCount == trialIntervalCount;
-      trialIntervalCount = failedAtOnce ? 1 : trialIntervalCount;
-      measurementFactor =
-          failedAtOnce ? Math.min(MAX_MEASUREMENT_FACTOR, 2 * measurementFactor) : 1;
-      remainingIntervalCount = 0;
-      startInterval(nowNanos);
+      failTrial(nowNanos);
     } else if ((double) arrivalCount
             - arrivalsPerNanosecond * (double) Math.max(elapsedNanos, intervalNanos)
         > toleratedCount) {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class OperationScheduler {
   private static final int CHUNK_SIZE = 256;
   private static final int MIN_CALLS_PER_POLL = 4;
+  private static final int MAX_QUIET_POLL_COUNT = 3;
   private static final int MIN_PIPELINED_COUNT = 32;
   private static final int REPLIES_PER_QUEUE_CHECK = 8;
   private static final long MAX_BACKLOG_NANOS = Duration.ofMillis(250).toNanos();
@@ -40,6 +41,8 @@ public final class OperationScheduler {
   private @Nullable OpenLoopDetector detector;
   private long pollIntervalNanos;
   private boolean pollScheduled;
+  private long newestCallNanos;
+  private int quietPollCount;
 
   /** Operations beyond a total weight of {@code maxWeight} are refused with {@code limitName}. */
   public OperationScheduler(
@@ -117,9 +120,19 @@ public final class OperationScheduler {
     }
   }
 
+  /**
+   * Callers that await their replies submit nothing in the second half of an interval. That shows
+   * sooner than their rate does, and also on a busy machine.
+   */
   private void pollQueue() {
     pollScheduled = false;
+    long nowNanos = deadlines.clock.readNanos();
     takeOperations();
+    quietPollCount = nowNanos - newestCallNanos > pollIntervalNanos / 2 ? quietPollCount + 1 : 0;
+    if (quietPollCount == MAX_QUIET_POLL_COUNT && detector != null) {
+      quietPollCount = 0;
+      detector.failTrial(nowNanos);
+    }
   }
 
   private void schedulePoll(OpenLoopDetector arrivals) {
@@ -136,6 +149,9 @@ public final class OperationScheduler {
       schedulePoll(detector);
     }
     unfinishedCount += queue.moveOperations(backlog);
+    if (!backlog.isEmpty()) {
+      newestCallNanos = backlog.getLast().startedAtNanos;
+    }
     if (!chunkScheduled) {
       startChunk();
     }

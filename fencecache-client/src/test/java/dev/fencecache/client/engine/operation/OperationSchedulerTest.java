@@ -77,6 +77,24 @@ class OperationSchedulerTest {
   }
 
   @Test
+  void stopsDelayingCallsThatAllArriveJustAfterAPoll() {
+    while (startTimes.isEmpty()) {
+      submitCalls(1, () -> {});
+    }
+
+    // The rate stays the same, so only the times of the calls show that they are not independent.
+    for (int round = 0; round < 5; round++) {
+      maxWaitNanos = 0;
+      for (int index = 0; index < 20; index++) {
+        scheduler.queue.submit(List.of(new RecordedCall(context.getClock().readNanos())));
+      }
+      network.runFor(MAX_DELAY);
+    }
+
+    assertThat(maxWaitNanos).isZero();
+  }
+
+  @Test
   void startsASingleCallAtOnceAfterAPause() {
     network.runFor(Duration.ofMillis(100));
 
