@@ -40,7 +40,7 @@ From 2.4 million reads/s the generator's one thread was the limit: its own p99 l
 
 ## A measurement that includes a pause
 
-The first detector kept the delay for 32 measurement intervals whenever the rate did not fall. After a pause, or in a JVM that was still compiling, the measured rate was below even that of delayed callers, so a closed loop stayed delayed for seconds. In one noisy pair of `bench operations`, asynchronous reads fell from 98,000 to 75,000 a second. Trials now start at one interval and double, and a rate above the measured one ends them too. On a busy machine, where the rate varies too much, that was not enough: 35,000 against 112,000. So the client also ends the delay after three polls with no call in the second half of their interval. The results above precede these changes.
+The first detector kept the delay for 32 measurement intervals whenever the rate did not fall. After a pause, or in a JVM that was still compiling, the measured rate was below even that of delayed callers, so a closed loop stayed delayed for seconds. In one noisy pair of `bench operations`, asynchronous reads fell from 98,000 to 75,000 a second. Trials now start at one interval and double, and a rate above the measured one ends them too. On a busy machine, where the rate varies too much, that was not enough: 35,000 against 112,000. So the client also ends the delay after three polls with no call in the second half of their interval. Side by side with the client before batching, one run then had 86,000 against 90,000 asynchronous reads a second, and 10,700 against 11,400 asynchronous commits. The results above precede these changes.
 
 ## What did not matter
 
