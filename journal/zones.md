@@ -49,7 +49,7 @@ A replica becomes an outlier only through pings. Its calls include the database'
 
 ## The price in processor time
 
-A miss in a zone's copy takes a second round trip. In the runs above, the cache nodes and clients together used up to a quarter more processor time than without zones, and most while the copies were new. These are single runs on busy cores. On six saturated cores at scale 0.04, a cluster without zones reached 99% on time after 45 s. One with zones had 98% after 80 s, and two others never recovered from their overloaded start within 90 s.
+A miss in a zone's copy takes a second round trip. In the runs above, the cache nodes and clients together used up to a quarter more processor time than without zones, and most while the copies were new. These are single runs on busy cores. On six saturated cores at scale 0.04, a cluster without zones reached 99% on time after 45 s. One with zones had 98% after 80 s, and two others never recovered from their overloaded start within 90 s. At scale 0.02 on six cores, 70 s after the start, both had 99.4% to 99.5% on time. All processes together used 409 µs per key without zones and 499 with them. In the 40 s before, 84% of reads were on time without zones and 65% with them.
 
 | Change | Effect | Kept |
 |---|---|---|
