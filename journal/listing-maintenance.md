@@ -36,7 +36,7 @@ One million products, 2,000 categories of up to 200,000, and 20 pages of 24. Eac
 
 The two scans were 85% of the first variant. We expected them to read only the index, but random edits leave almost no page of the table all-visible. Invalidating all pages of a changed list instead is no way out: by our estimate, 20 outbox rows cost as much as the scan.
 
-Rounds are serial, so one listing keeps up with about 4,000 such edits a second, and several listings share that. One run of `scripts/bench-postgres listings --seconds 8` at commit 9b6ad5be, on 6 vCPUs, agrees:
+Rounds are serial, so one listing keeps up with about 4,000 such edits a second, and several listings share that. One run of `scripts/bench-postgres listings --seconds 8` at commit 7bd50a61, on 6 vCPUs, agrees:
 
 | Edits a second | Share of the time in which the listing was current |
 |---|---|
