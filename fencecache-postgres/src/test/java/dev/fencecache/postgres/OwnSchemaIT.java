@@ -90,6 +90,8 @@ class OwnSchemaIT extends ViewFixture {
             + " CREATE TRIGGER discard BEFORE INSERT ON fencecache.outbox FOR EACH ROW EXECUTE FUNCTION discard()"
             + " | DROP FUNCTION discard CASCADE",
         "inheritance | CREATE TABLE child () INHERITS (fencecache.write_summary) | DROP TABLE child",
+        "inheritance | CREATE TABLE parent (); ALTER TABLE fencecache.outbox INHERIT parent"
+            + " | ALTER TABLE fencecache.outbox NO INHERIT parent; DROP TABLE parent",
         "one_row | CREATE UNIQUE INDEX one_row ON fencecache.outbox (key) WHERE key = 'row:0'"
             + " | DROP INDEX fencecache.one_row"
       })

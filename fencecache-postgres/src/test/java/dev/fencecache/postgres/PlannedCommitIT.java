@@ -11,7 +11,9 @@ import dev.fencecache.postgres.CommitStatement.Request;
 import dev.fencecache.postgres.CommitStatement.Result;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.schema.Installer;
 import dev.fencecache.postgres.schema.TableCatalog;
+import dev.fencecache.postgres.schema.TableOptions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -100,6 +102,39 @@ class PlannedCommitIT extends PostgresFixture {
 
     Sql.runStatements(session, "ROLLBACK");
     assertThat(queryLong(connection, "SELECT weight FROM product WHERE id = 1")).isEqualTo(1);
+  }
+
+  @Test
+  void rollsBackWriteWhosePlanNamesReplacedType() throws SQLException {
+    runSql("CREATE DOMAIN amount AS numeric(10, 2); ALTER TABLE product ADD fee amount");
+    origin.probe();
+    assertThat(tryApply(createWrite("product:1", "{\"fee\":2}"))).isNotNull();
+    runSql("ALTER DOMAIN amount RENAME TO old_amount; CREATE DOMAIN amount AS numeric(10, 0)");
+    origin.probe();
+
+    assertThatThrownBy(() -> tryApply(createWrite("product:1", "{\"fee\":9.49}")))
+        .isInstanceOf(SQLException.class);
+
+    Sql.runStatements(session, "ROLLBACK");
+    origin.commit(createWrite("product:1", "{\"fee\":9.49}"));
+    assertThat(origin.readText("product:1")).contains("\"fee\":9.49");
+  }
+
+  @Test
+  void doesNotReportSameValueIfOnlyTriggerChangedRow() throws SQLException {
+    runSql(
+        """
+        CREATE TABLE note (id integer PRIMARY KEY, body bytea NOT NULL);
+        INSERT INTO note VALUES (1, 'ABC');
+        CREATE FUNCTION lower_body() RETURNS trigger LANGUAGE plpgsql
+          AS $$BEGIN UPDATE note SET body = 'abc' WHERE body <> 'abc'; RETURN NULL; END$$;
+        CREATE TRIGGER lower_body AFTER UPDATE ON note FOR EACH ROW EXECUTE FUNCTION lower_body()
+        """);
+    new Installer(connection).installTables(new TableOptions("note", List.of(), "body", null));
+    origin.probe();
+
+    assertThat(tryApply(createWrite("note:1", "ABC")).hasSameValues()).isFalse();
+    assertThat(origin.readText("note:1")).isEqualTo("abc");
   }
 
   @ParameterizedTest

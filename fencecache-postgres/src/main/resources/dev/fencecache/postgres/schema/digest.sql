@@ -66,6 +66,7 @@ BEGIN
     UNION ALL SELECT xmin FROM pg_trigger WHERE tgrelid = ANY (d.member_ids)
     UNION ALL SELECT xmin FROM pg_rewrite WHERE ev_class = ANY (d.member_ids)
     UNION ALL SELECT xmin FROM pg_index WHERE indrelid = ANY (d.member_ids)
+    UNION ALL SELECT xmin FROM pg_inherits WHERE inhrelid = ANY (d.member_ids)
     UNION ALL SELECT xmin FROM pg_sequence WHERE seqrelid = 'fencecache.write_number'::regclass),
     pg_relation_filenode('pg_proc')::bigint);
 END $$;

@@ -8,6 +8,11 @@ LANGUAGE sql STABLE AS $$
   SELECT sum(hashint8extended(xid_hash, 0)) + current_setting('array_nulls')::boolean::integer
     FROM (SELECT hash_record_extended(ROW(attnum, xmin), 0) FROM pg_attribute WHERE attrelid = table_id AND attnum > 0
           UNION ALL
+          -- A statement names its types, and another type can take the name of one that is not built in.
+          SELECT (SELECT hash_record_extended(ROW(t.oid, typname, typnamespace::regnamespace::text), 0)
+                    FROM pg_type t WHERE t.oid = atttypid)
+            FROM pg_attribute WHERE attrelid = table_id AND attnum > 0 AND atttypid >= 10000::oid
+          UNION ALL
           SELECT hash_record_extended(ROW(oid, xmin), 0) FROM pg_trigger WHERE tgrelid = table_id
           UNION ALL
           SELECT hash_record_extended(ROW(oid, xmin), 0) FROM pg_rewrite WHERE ev_class = table_id) inputs (xid_hash)
@@ -179,7 +184,8 @@ BEGIN
                                      = concat(s.write_count - own.write_count, ' ', s.foreign_edit_number))
   ON CONFLICT DO NOTHING
   RETURNING 'APPLIED', r.write_ids, r.versions, own.keys, (SELECT id FROM fencecache.history),
-            current_setting('fencecache.planned_result') = 'exact' AND own.write_count = 1,
+            -- The one recorded write can be a trigger's, if the statement itself changed nothing.
+            current_setting('fencecache.planned_result') = 'exact' AND own.write_count = 1 AND NOT plan.runs_user_code,
             concat(current_setting('fencecache.table_markers', true)),
             CASE WHEN NOT plan.runs_user_code THEN pg_current_xact_id()::text END,
             concat(set_config('DateStyle', 'ISO', true),  -- The driver depends on it.
