@@ -43,11 +43,11 @@ A draw is one more round trip to the primary, and on the built-in store one more
 - A repeated permit's recorded outcome says nothing about the commit before it in the pipeline. After an error or a disconnect, writes of different keys therefore have no order, and the manual says so.
 - A gateway outside the roster still cannot return new versions. Lifting that needs a message with which a non-member raises the members' floors, and a new proof, so it stays a limit.
 
-One writer, 1 KB values, 200 writes of each kind in alternation; p50 / p99 in ms. Other jobs kept the 32-core machine at a load average of 10 to 60, so trust only the ratios. An earlier run on the store at a load of 90 had the same ratio, 2.0.
+One writer, 1 KB values, 1,000 writes of each kind in alternation; p50 / p99 in ms. One run on six reserved cores of a busy machine.
 
 | Database | Protocol | Plain write | Draw | Draw and write |
 |---|---|---|---|---|
-| Built-in store | RESP | 23.3 / 56 | 20.3 / 72 | 46.1 / 98 |
-| Built-in store | HTTP | 16.6 / 39 | 15.9 / 33 | 35.1 / 73 |
-| PostgreSQL 15 | RESP | 19.9 / 38 | 9.6 / 31 | 31.0 / 63 |
-| PostgreSQL 15 | HTTP | 21.7 / 46 | 10.8 / 27 | 33.4 / 62 |
+| Built-in store | RESP | 4.5 / 26 | 4.1 / 25 | 8.9 / 42 |
+| Built-in store | HTTP | 3.3 / 9.2 | 3.0 / 10 | 6.5 / 16 |
+| PostgreSQL 15 | RESP | 7.5 / 12 | 2.0 / 3.9 | 9.2 / 15 |
+| PostgreSQL 15 | HTTP | 6.3 / 9.7 | 1.7 / 2.9 | 7.8 / 12 |

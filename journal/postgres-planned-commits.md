@@ -15,8 +15,9 @@ The figures come from `scripts/bench-postgres`, on PostgreSQL 15. Runs on six re
 | Nothing | 24 to 32 | 29 | 0.02 to 0.03 | 0.03 |
 | Plans, predecessors, no group timer | 22 to 27 | | 0.65 to 0.73 | |
 | Catalog digests, rounds without a check, series | 16 to 17 | 10 and 13 | 0.82 to 0.92 | 0.65 and 0.76 |
+| One round trip, the gateway's window | 16 to 18 | | 0.63 to 0.88 | |
 
-The changes in one row were not measured apart. The last row precedes the fix of the five round trips below, and the gateway's window. The first row gained little latency because a round had meanwhile grown to 5 ms.
+The changes in one row were not measured apart. The last row shows no gain in the ratio, although the commit fell from 7.2-8.2 ms to 5.7-7.1 ms; the reference was faster too. It was not run on an idle machine. The first row gained little latency because a round had meanwhile grown to 5 ms.
 
 **Plans.** A single write runs one prepared statement between two short functions. That path decides only that a write is applied. Anything else rolls back or changes nothing, and the general function then finds the outcome, so refusals are still decided in one place. The server generates the statement with the general path's functions. The origin keeps it, and each transaction verifies it under the table's lock. Moving the permit's check from before the write to after it, and merging the checks into one query, saved 16% of the SQL time in an interleaved `pgbench` run. The price is an error in the server's log for each superseded write.
 
