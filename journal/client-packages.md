@@ -14,6 +14,8 @@ Spring's further cookies, which reveal a restored older token, were not copied. 
 
 `DB.SYNC` took no token. A session that exported its probe's token therefore dropped the old one unchecked, and with it the report of a lost commit. It now takes `TOKEN`.
 
+An independent reading found five ways to miss one's own edit, each in 20 of 20 attempts. In Django they were a streamed response, a session held across a commit, a nested scope, and `callproc` between two reads. In Node, `AsyncLocalStorage` lost the session in event and pool callbacks, so the session is now fetched from the request. It also found that a library's hidden resend can be refused after the first copy has committed. Once a permit is drawn, a commit that runs out of time therefore always has an unknown outcome.
+
 ## Decoding
 
 A column's JSON becomes what the driver would have returned, and then passes through the field's own converters. A test compares each supported type with the ORM. It found that Django's `parse_duration` returns `None` for PostgreSQL's `P-1DT23H`, so a negative duration silently read as NULL. The package has its own parser for that form, and refuses types that it does not know.

@@ -1,5 +1,5 @@
-import { AsyncLocalStorage } from "node:async_hooks";
 import { readFileSync } from "node:fs";
+import type { IncomingMessage } from "node:http";
 import type { RedisOptions } from "ioredis";
 import { Commands } from "./commands.js";
 import { type Command, Connection, type Reply } from "./connection.js";
@@ -20,10 +20,10 @@ export function connect(url: string, options: ClientOptions = {}): Client {
   return new Client(url, options);
 }
 
-/** Calls a gateway in the current request's session, or outside a request in the gateway's own. */
+/** Calls a gateway in the gateway's own session. */
 export class Client extends Commands {
   readonly #connection: Connection;
-  readonly #requestSession = new AsyncLocalStorage<Session>();
+  readonly #requestSessions = new WeakMap<IncomingMessage, Session>();
   readonly #batcher = new ReadBatcher(
     async (keys) => (await this.#connection.sendCommands(keys.map((key) => ["GET", key]))) as (Buffer | null | Error)[],
   );
@@ -43,25 +43,22 @@ export class Client extends Commands {
   ownEdits(options: OwnEditsOptions = {}): Middleware {
     return (request, response, next) => {
       const session = openRequestSession(this.#connection, this.commitTimeoutMs, options, request, response);
-      this.#requestSession.run(session, next);
+      this.#requestSessions.set(request, session);
+      next();
     };
   }
 
-  /** Reports a SQL commit of the current request. Only a `GET`, `HEAD`, `OPTIONS` or `TRACE` must. */
-  recordDatabaseCommit(): void {
-    const session = this.#requestSession.getStore();
+  /** Returns the session of the request's user. It is explicit, because callbacks can lose an asynchronous context. */
+  getSession(request: IncomingMessage): Session {
+    const session = this.#requestSessions.get(request);
     if (session === undefined) {
-      throw new Error("recordDatabaseCommit() is outside the middleware ownEdits(); call it on openSession() instead");
+      throw new Error(`the request for url=${request.url} has not passed the middleware ownEdits()`);
     }
-    session.recordDatabaseCommit();
+    return session;
   }
 
   close(): void {
     this.#connection.close();
-  }
-
-  protected override getTarget(): Commands {
-    return this.#requestSession.getStore() ?? this;
   }
 
   protected readValues(keys: string[]): Promise<(Buffer | null)[]> {

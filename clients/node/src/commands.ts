@@ -35,19 +35,14 @@ export abstract class Commands {
   protected abstract drawPermit(): Promise<Reply>;
   protected abstract runCommit(command: Command): Promise<Reply>;
 
-  /** Returns the object in whose session the current call runs. */
-  protected getTarget(): Commands {
-    return this;
-  }
-
   /** Returns the row's value, or null if there is no such row. */
   async get(key: string): Promise<Buffer | null> {
-    return (await this.getTarget().readValues([key]))[0];
+    return (await this.readValues([key]))[0];
   }
 
   /** Returns a value or null for each key, after one round trip. It fails if any key fails. */
   async getMany(keys: string[]): Promise<(Buffer | null)[]> {
-    return keys.length === 0 ? [] : this.getTarget().readValues(keys);
+    return keys.length === 0 ? [] : this.readValues(keys);
   }
 
   /** Like `get`, with the value parsed. An integer beyond 2^53 becomes a bigint. */
@@ -75,7 +70,7 @@ export abstract class Commands {
     if (primary) {
       command.push("PRIMARY");
     }
-    const [value, version, ageMs] = (await this.getTarget().runRead(command)) as [Buffer | null, string, string];
+    const [value, version, ageMs] = (await this.runRead(command)) as [Buffer | null, string, string];
     return { value, version: BigInt(version), ageMs: Number(ageMs) };
   }
 
@@ -95,21 +90,20 @@ export abstract class Commands {
   async commit(writes: Write[], { permit }: { permit?: string } = {}): Promise<bigint[]> {
     const operands = writes.flatMap(listOperands);
     const deadline = performance.now() + this.commitTimeoutMs;
-    let mayHaveCommitted = permit !== undefined;
     for (;;) {
       try {
-        permit ??= String(await this.getTarget().drawPermit());
-        return ((await this.getTarget().runCommit(["DB.COMMIT", permit, ...operands])) as string[]).map(BigInt);
+        permit ??= String(await this.drawPermit());
+        return ((await this.runCommit(["DB.COMMIT", permit, ...operands])) as string[]).map(BigInt);
       } catch (error) {
         const isRefused = error instanceof OverloadedError;
         if (!(isRefused || error instanceof IndeterminateError || error instanceof UnavailableError)) {
           throw error;
         }
-        mayHaveCommitted ||= permit !== undefined && !isRefused;
         const delayMs = isRefused ? error.retryAfterMs : RESEND_DELAY_MS;
         if (performance.now() + delayMs >= deadline) {
           const message = `the outcome of permit=${permit} is unknown: ${error.message}`;
-          throw mayHaveCommitted ? Object.assign(new IndeterminateError(message, { cause: error }), { permit }) : error;
+          // A refusal can be that of a copy which ioredis has resent after the first one committed.
+          throw permit !== undefined ? Object.assign(new IndeterminateError(message, { cause: error }), { permit }) : error;
         }
         await sleep(delayMs);
       }

@@ -5,21 +5,22 @@ import express from "express";
 import { connectClient, saveNote, startProxy, startServer } from "./setup.js";
 
 async function startShop(cache) {
-  const readText = async (id) => (await cache.getView("note").get(id))?.text ?? "absent";
+  const readText = async (request) =>
+    (await cache.getSession(request).getView("note").get(request.params.id))?.text ?? "absent";
   const app = express().set("env", "test").use(cache.ownEdits()).use(express.text());
-  app.get("/:id", async (request, response) => response.send(await readText(request.params.id)));
+  app.get("/:id", async (request, response) => response.send(await readText(request)));
   app.post("/:id", async (request, response) => {
     await saveNote(request.params.id, request.body);
     response.end();
   });
   app.put("/:id", async (request, response) => {
-    await readText(request.params.id);
+    await readText(request);
     await saveNote(request.params.id, request.body);
-    response.send(await readText(request.params.id));
+    response.send(await readText(request));
   });
   app.get("/:id/:text", async (request, response) => {
     await saveNote(request.params.id, request.params.text);
-    cache.recordDatabaseCommit();
+    cache.getSession(request).recordDatabaseCommit();
     response.end();
   });
   return `http://${await startServer(http.createServer(app))}`;

@@ -41,6 +41,20 @@ def test_shows_edit_inside_its_request_and_transaction(path: str) -> None:
         assert Browser().post(f"{path}/rename-and-read/{index}").content.decode() == f"{index} {index}"
 
 
+@pytest.mark.parametrize("route", ["stream", "nested"])
+def test_shows_own_edit_outside_the_plain_view(path: str, route: str) -> None:
+    browser = Browser()
+    for index in range(10):
+        browser.post(f"{path}/rename/{index}")
+        assert browser.get(f"{path}/{route}").getvalue().decode() == str(index)
+
+
+@pytest.mark.parametrize("method, route", [("GET", "rename-with-held-session"), ("POST", "rename-undetected")])
+def test_shows_edit_after_earlier_read_of_request(path: str, method: str, route: str) -> None:
+    for index in range(10):
+        assert Browser().generic(method, f"{path}/{route}/{index}").content.decode() == str(index)
+
+
 def test_replaces_forged_token(path: str) -> None:
     browser = Browser()
     browser.cookies["fencecache_session"] = "forged"

@@ -111,19 +111,17 @@ class Client:
         """
         arguments = [argument for write in writes for argument in list_arguments(write)]
         deadline = time.monotonic() + self._commit_timeout_s
-        may_have_committed = permit is not None
         while True:
             try:
                 permit = permit or self._run_commands([["DB.PERMIT"]])[0].decode()
                 return self._run_commit(["DB.COMMIT", permit, *arguments])
             except (IndeterminateError, OverloadedError, UnavailableError) as error:
-                is_refused = isinstance(error, OverloadedError)
-                may_have_committed |= permit is not None and not is_refused
                 delay_s = error.retry_after_s if isinstance(error, OverloadedError) else RESEND_DELAY_S
                 if time.monotonic() + delay_s < deadline:
                     time.sleep(delay_s)
                     continue
-                if not may_have_committed:
+                # A refusal can be that of a copy which redis-py has resent after the first one committed.
+                if permit is None:
                     raise
                 unknown_outcome = IndeterminateError(f"the outcome of permit={permit} is unknown: {error}")
                 unknown_outcome.permit = permit

@@ -1,7 +1,7 @@
 """Carries a user's session in two cookies, from the user's first write on."""
 
 import logging
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 from math import ceil
 
 from django.conf import settings
@@ -10,7 +10,7 @@ from django.utils.cache import patch_cache_control
 
 from ..errors import HistoryChangedError, OverloadedError, UnavailableError
 from .conf import get_settings
-from .scope import current_scope, open_scope
+from .scope import Scope, current_scope
 
 SAFE_METHODS = {"GET", "HEAD", "OPTIONS", "TRACE"}
 # A write is visible to everybody after 5 s. The rest covers writes while a response is streamed.
@@ -32,10 +32,13 @@ class OwnEditsMiddleware:
     def __call__(self, request: HttpRequest) -> HttpResponse:
         token = request.COOKIES.get(self.token_cookie) or None
         follows_write = self.writing_cookie in request.COOKIES
-        with open_scope(token, follows_write) as scope:
-            if request.method not in SAFE_METHODS:
-                scope.record_write()
+        scope = Scope(token, follows_write, is_writing=request.method not in SAFE_METHODS)
+        with scope.activate():
             response = self.get_response(request)
+        if response.streaming and getattr(response, "file_to_stream", None) is None:
+            chunks = response.streaming_content
+            response.streaming_content = (
+                bind_async_chunks(scope, chunks) if response.is_async else bind_sync_chunks(scope, chunks))
         if not (token or follows_write or scope.has_written):
             return response
         # No token covers what a fallback has read.
@@ -57,6 +60,25 @@ class OwnEditsMiddleware:
         response["Retry-After"] = str(retry_after_s)
         logging.getLogger("fencecache").warning("refused path=%r: %r", request.path, error)
         return response
+
+
+def bind_sync_chunks(scope: Scope, chunks: Iterator[bytes]) -> Iterator[bytes]:
+    """Computes each chunk in `scope`, although the middleware has returned by then."""
+    while True:
+        with scope.activate():
+            chunk = next(chunks, None)
+        if chunk is None:
+            return
+        yield chunk
+
+
+async def bind_async_chunks(scope: Scope, chunks: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
+    while True:
+        with scope.activate():
+            chunk = await anext(chunks, None)
+        if chunk is None:
+            return
+        yield chunk
 
 
 def set_cookie(request: HttpRequest, response: HttpResponse, name: str, value: str, max_age_s: int | None) -> None:

@@ -2,7 +2,7 @@
 
 import zlib
 from collections.abc import Callable
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from django.db import connections, transaction
 
@@ -42,8 +42,15 @@ def read_with_limit(read_database: Callable[[], Result]) -> Result:
         if owns_transaction:
             # A row and its embedded rows come from one snapshot.
             cursor.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ READ ONLY")
+        elif not has_new_snapshots(cursor):
+            raise UnavailableError("the cache is unavailable, and the open transaction's snapshot can be too old")
         cursor.execute(ACQUIRE_FALLBACK_LOCK, [configured.max_fallback_reads, FALLBACK_LOCK_CLASS])
         if cursor.fetchone() is not None:
             return read_database()
     raise UnavailableError(
         f"the cache is unavailable, and MAX_FALLBACK_READS={configured.max_fallback_reads} reads are running")
+
+
+def has_new_snapshots(cursor: Any) -> bool:
+    cursor.execute("SHOW transaction_isolation")
+    return cursor.fetchone()[0] in {"read committed", "read uncommitted"}

@@ -19,9 +19,10 @@ READ_STATEMENT = re.compile(r"[\s(]*(SELECT|SAVEPOINT|RELEASE|ROLLBACK|SET|SHOW)
 class RequestSession(Session):
     """Replaces a cookie's invalid token, and reports its commits to the scope."""
 
-    on_commit: Callable[[], None]
+    scope: "Scope"
 
     def _run_reads(self, commands: list[Any]) -> list[Any]:
+        self.scope.prepare_read()
         try:
             return super()._run_reads(commands)
         except InvalidTokenError:
@@ -29,7 +30,7 @@ class RequestSession(Session):
             return super()._run_reads(commands)
 
     def _run_commit(self, command: list[Any]) -> list[int]:
-        self.on_commit()
+        self.scope.has_written = True
         try:
             return super()._run_commit(command)
         except InvalidTokenError:
@@ -38,8 +39,10 @@ class RequestSession(Session):
 
 
 class Scope:
-    def __init__(self, token: str | None, follows_write: bool) -> None:
-        self.has_written = False
+    def __init__(self, token: str | None = None, follows_write: bool = False, is_writing: bool = False) -> None:
+        """If `is_writing`, each read probes, because the scope can write undetected at any time."""
+        self.has_written = is_writing
+        self._is_writing = is_writing
         self.has_fallen_back = False
         self.session: RequestSession | None = None
         self._token = token
@@ -64,14 +67,25 @@ class Scope:
         if self.session is None:
             shared = get_shared_client()
             self.session = RequestSession(shared._connection, shared._commit_timeout_s, self._token)
-            self.session.on_commit = lambda: setattr(self, "has_written", True)
+            self.session.scope = self
             if self._needs_sync:
                 self.session.record_database_commit()
-        if self._is_write_uncommitted:
-            # The transaction can have committed since the previous read.
-            self.session.record_database_commit()
-            self._is_write_uncommitted = is_in_transaction()
         return self.session
+
+    def prepare_read(self) -> None:
+        # A transaction can have committed since the previous read.
+        if self._is_writing or self._is_write_uncommitted:
+            self._require_sync()
+            self._is_write_uncommitted = self.has_uncommitted_write()
+
+    @contextmanager
+    def activate(self) -> Iterator[None]:
+        previous = current_scope.set(self)
+        try:
+            with connections[get_settings().database].execute_wrapper(self.observe_statement):
+                yield
+        finally:
+            current_scope.reset(previous)
 
     def has_uncommitted_write(self) -> bool:
         return self._is_write_uncommitted and is_in_transaction()
@@ -95,15 +109,11 @@ def is_in_transaction() -> bool:
 
 
 @contextmanager
-def open_scope(token: str | None = None, follows_write: bool = False) -> Iterator[Scope]:
-    """Makes the reads inside it reflect the writes inside it, as the middleware does for a request."""
-    scope = Scope(token, follows_write)
-    previous = current_scope.set(scope)
-    try:
-        with connections[get_settings().database].execute_wrapper(scope.observe_statement):
-            yield scope
-    finally:
-        current_scope.reset(previous)
+def open_scope() -> Iterator[Scope]:
+    """Makes the reads inside it reflect the writes inside it. Inside a request or another scope, it yields that."""
+    scope = current_scope.get() or Scope()
+    with scope.activate():
+        yield scope
 
 
 def get_client() -> Client:
