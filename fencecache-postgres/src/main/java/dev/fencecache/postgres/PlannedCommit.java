@@ -39,7 +39,7 @@ final class PlannedCommit {
 
   private static final String PLAN_QUERY =
       Sql.wrapInTransaction(
-          "SELECT statement, plan::text FROM fencecache.plan_write(?, CASE WHEN NOT ? THEN ?::text[] END)");
+          "SELECT statement, plan::text, (plan).runs_user_code FROM fencecache.plan_write(?, CASE WHEN NOT ? THEN ?::text[] END)");
 
   private static final String BEGIN_SQL =
       """
@@ -64,8 +64,10 @@ final class PlannedCommit {
    *
    * @param sql null if the shape has no plan
    * @param inputs a {@code fencecache.write_plan}
+   * @param runsUserCode whether the row is compared with the value again, after the triggers
    */
-  private record Plan(@Nullable String sql, String inputs, long createdAtNanos) {}
+  private record Plan(
+      @Nullable String sql, String inputs, boolean runsUserCode, long createdAtNanos) {}
 
   private final Map<Shape, Plan> plans = new ConcurrentHashMap<>();
   private final Clock clock;
@@ -106,7 +108,7 @@ final class PlannedCommit {
     parameters.add(write.address().primaryKey());
     parameters.add(write.write().value());
     parameters.add(write.write().expectedVersion());
-    parameters.addAll(write.omitValue().listRowParameters());
+    parameters.addAll(plan.runsUserCode ? rowParameters : write.omitValue().listRowParameters());
     parameters.add(plan.inputs);
     parameters.add(catalog.definitionId());
     parameters.replaceAll(parameter -> parameter == null ? createNullText() : parameter);
@@ -154,11 +156,12 @@ final class PlannedCommit {
             shape.fieldNames.toArray(String[]::new));
     plan =
         rows.isEmpty()
-            ? new Plan(null, "", nowNanos)
+            ? new Plan(null, "", /* runsUserCode= */ false, nowNanos)
             : new Plan(
                 Sql.wrapInTransaction(
                     BEGIN_SQL + rows.getFirst().getString("statement") + FINISH_SQL),
                 rows.getFirst().getString("plan"),
+                rows.getFirst().isTrue("runs_user_code"),
                 nowNanos);
     if (plans.size() >= MAX_PLAN_COUNT) {
       plans.clear();

@@ -111,6 +111,22 @@ BEGIN
   PERFORM set_config('fencecache.planned_result', 'pending', true), fencecache.apply_role_settings();
 END $$;
 
+-- Whether the row is absent after a delete, or has the written bytes in its value column.
+CREATE OR REPLACE FUNCTION fencecache.has_written_value(w fencecache.api_write) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  cached fencecache.cached_table;
+  has_row boolean;
+BEGIN
+  SELECT * INTO cached FROM fencecache.cached_table WHERE key_prefix = w.key_prefix;
+  EXECUTE format(
+    'SELECT EXISTS (SELECT FROM %I.%I t, (SELECT $1) w (primary_key) WHERE %s AND %s)',
+    cached.schema_name, cached.table_name, fencecache.match_key(cached),
+    CASE WHEN w.value IS NULL THEN 'true' ELSE format('pg_catalog.byteaeq(t.%I, $2)', cached.value_column) END)
+    INTO has_row USING w.primary_key, w.value;
+  RETURN has_row = (w.value IS NOT NULL);
+END $$;
+
 -- Records the outcome of a write that the statement of plan_write has applied, and returns it as
 -- CommitStatement.java reads it. Returns no row if the transaction has changed nothing. It has the
 -- checks of list_late_transactions, list_refused_permits and require_current_tables in one query, because
@@ -123,6 +139,7 @@ LANGUAGE plpgsql AS $$
 DECLARE
   own_key CONSTANT text := w.key_prefix || w.primary_key;
   own record;
+  is_exact boolean;
   setting text;
 BEGIN
   IF current_setting('fencecache.planned_result') IN ('', 'pending') THEN
@@ -158,6 +175,11 @@ BEGIN
       RAISE SQLSTATE '40F01' USING MESSAGE = 'a trigger or cascade wrote a row that has a later edit';
     END IF;
   END IF;
+  is_exact := current_setting('fencecache.planned_result') = 'exact' AND own.write_count = 1;
+  -- The one recorded write can be a trigger's, if the statement itself changed nothing.
+  IF is_exact AND plan.runs_user_code THEN
+    is_exact := fencecache.has_written_value(w);
+  END IF;
   PERFORM fencecache.pin_version_offsets(ARRAY[w.key_prefix]);
 
   INSERT INTO fencecache.request AS r (id, expires_at, digest, write_numbers, versions, position, writer_id,
@@ -184,8 +206,7 @@ BEGIN
                                      = concat(s.write_count - own.write_count, ' ', s.foreign_edit_number))
   ON CONFLICT DO NOTHING
   RETURNING 'APPLIED', r.write_ids, r.versions, own.keys, (SELECT id FROM fencecache.history),
-            -- The one recorded write can be a trigger's, if the statement itself changed nothing.
-            current_setting('fencecache.planned_result') = 'exact' AND own.write_count = 1 AND NOT plan.runs_user_code,
+            is_exact,
             concat(current_setting('fencecache.table_markers', true)),
             CASE WHEN NOT plan.runs_user_code THEN pg_current_xact_id()::text END,
             concat(set_config('DateStyle', 'ISO', true),  -- The driver depends on it.
