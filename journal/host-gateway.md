@@ -36,4 +36,4 @@ The gateway used to refuse only the roster's key, since its node credential coul
 
 Writes are the weak point. A worker is blocked for a permit and then for a commit, and on the built-in store each waits for the log. When the disk was slow, 32 writing workers could not sustain 750 writes a second. In an earlier run, with a cold cache and a busier machine, nearly all writes were late and only 77% of reads were on time. The cause of those late reads was not found.
 
-`GET` reports no version. The checker first took the placeholder for the version of a write of unknown outcome, and then reported the real one as a violation. Such an answer now teaches it nothing, and is counted as unordered if nothing else shows its write's version.
+`GET` reports no version. The checker first took the placeholder for the version of a write of unknown outcome, and then reported the real one as a violation. The first repair accepted every such answer whose write had no known version, which hid stale values of other machines and values that never committed. Such a write is now placed by time: it follows each write that had committed before it was scheduled. On the built-in store it must also find a free outbox record in its group, and on PostgreSQL a later record of its row. Two overlapping writes that a session sees in both orders still pass.

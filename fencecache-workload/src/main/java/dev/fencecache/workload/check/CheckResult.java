@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * @param checkedReadCount answers checked, one per key
  * @param databaseLostWriteCount acknowledged writes that a promoted standby may not have received
  * @param finalRowCount written rows that were read back from the database after the run
- * @param unorderedReadCount answers without a version that only a write of unknown outcome explains
+ * @param unorderedReadCount answers of a write whose position among the row's commits is unknown
  * @param staleAtReturnCount answers within the bound at their start but not at their return
  * @param auditDelayP99Ms how much later than its acknowledgement the audit saw a write. The commit
  *     times of other machines' writes are late by about this much

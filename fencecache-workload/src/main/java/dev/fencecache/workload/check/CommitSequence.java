@@ -15,6 +15,8 @@ final class CommitSequence {
   private final WriteRecord[] writes;
   // A copy of each write's commitMicros, so that a search touches one array.
   private final long[] commitTimesMicros;
+  // Element i is the latest scheduled time among writes[..i], so the array is ascending.
+  private final long[] maxScheduledMicros;
   private final int[] absentIndexes;
   // Element i is the earliest scheduled time among absentIndexes[i..], so the array is ascending.
   private final long[] absentScheduledMicros;
@@ -31,6 +33,11 @@ final class CommitSequence {
       writes[index].commitMicros = commitMicros;
       commitTimesMicros[index] = commitMicros;
       writes[index].index = index;
+    }
+    maxScheduledMicros = ordered.stream().mapToLong(write -> write.scheduledMicros).toArray();
+    for (int index = 1; index < writes.length; index++) {
+      maxScheduledMicros[index] =
+          Math.max(maxScheduledMicros[index - 1], maxScheduledMicros[index]);
     }
     absentIndexes =
         IntStream.range(0, writes.length)
@@ -64,6 +71,13 @@ final class CommitSequence {
   WriteRecord findNewestBefore(long timeMicros) {
     return writes[
         BinarySearch.countBelow(writes.length, index -> commitTimesMicros[index], timeMicros) - 1];
+  }
+
+  /** Returns the newest write that can have committed by {@code timeMicros}. */
+  WriteRecord findNewestScheduledBy(long timeMicros) {
+    return writes[
+        BinarySearch.countBelow(writes.length, index -> maxScheduledMicros[index], timeMicros + 1)
+            - 1];
   }
 
   /** Returns the write after {@code write} that certainly exists in {@code historyIndex}. */

@@ -58,7 +58,9 @@ final class OutboxMatcher {
       }
       if (scheduledCount == recordCount && !excessReported) {
         matchGroup(
-            attempts.subList(groupStart, recordCount), records.subList(groupStart, recordCount));
+            attempts.subList(groupStart, recordCount),
+            records.subList(groupStart, recordCount),
+            /* complete= */ true);
         groupStart = recordCount;
       } else if (scheduledCount < recordCount && !excessReported) {
         excessReported = true;
@@ -70,11 +72,15 @@ final class OutboxMatcher {
       }
     }
     matchGroup(
-        attempts.subList(groupStart, attempts.size()), records.subList(groupStart, records.size()));
+        attempts.subList(groupStart, attempts.size()),
+        records.subList(groupStart, records.size()),
+        /* complete= */ auditedThrough == Long.MAX_VALUE);
     return commits;
   }
 
-  private void matchGroup(List<WriteRecord> groupAttempts, List<AuditedWrite> groupRecords) {
+  /** If {@code complete}, each commit among {@code groupAttempts} has one of the records. */
+  private void matchGroup(
+      List<WriteRecord> groupAttempts, List<AuditedWrite> groupRecords, boolean complete) {
     var matched = new BitSet();
     // Receipts take precedence over the versions that readers claim.
     for (WriteRecord write : groupAttempts) {
@@ -96,16 +102,57 @@ final class OutboxMatcher {
         firstDeleteMicros = Math.min(firstDeleteMicros, write.scheduledMicros);
       }
     }
+    if (complete) {
+      matchUnversionedReads(groupAttempts, groupRecords, matched);
+    }
     for (int index = matched.nextClearBit(0);
         index < groupRecords.size();
         index = matched.nextClearBit(index + 1)) {
       AuditedWrite record = groupRecords.get(index);
+      // A group's nth commit needs n of its writes.
+      long scheduledMicros =
+          index < groupAttempts.size()
+              ? groupAttempts.get(index).scheduledMicros
+              : WriteRecord.BEFORE_RUN;
       WriteRecord placeholder =
           firstDeleteMicros <= record.observedMicros() + clockErrorMicros
               ? new WriteRecord(Values.ABSENT, firstDeleteMicros)
-              : new WriteRecord(WriteRecord.UNKNOWN_VALUE, WriteRecord.BEFORE_RUN);
+              : new WriteRecord(WriteRecord.UNKNOWN_VALUE, scheduledMicros);
       placeholder.recordObservation(0, record.position(), record.observedMicros());
       commits.add(placeholder);
+    }
+  }
+
+  /**
+   * Finds a free record for each write that was read without a version. Both lists are in the order
+   * of time, so taking the first possible record leaves as few writes as possible without one. That
+   * record is the write's own only if no other is possible.
+   */
+  private void matchUnversionedReads(
+      List<WriteRecord> groupAttempts, List<AuditedWrite> groupRecords, BitSet matched) {
+    int lastFreeIndex = matched.previousClearBit(groupRecords.size() - 1);
+    int firstPossibleIndex = matched.nextClearBit(0);
+    int index = 0;
+    for (WriteRecord write : groupAttempts) {
+      if (write.acknowledged || !write.isReadWithoutVersion()) {
+        continue;
+      }
+      while (firstPossibleIndex <= lastFreeIndex
+          && groupRecords.get(firstPossibleIndex).observedMicros() + clockErrorMicros
+              < write.scheduledMicros) {
+        firstPossibleIndex = matched.nextClearBit(firstPossibleIndex + 1);
+      }
+      index = matched.nextClearBit(Math.max(index, firstPossibleIndex));
+      write.refuted = index++ > lastFreeIndex;
+      if (!write.refuted) {
+        write.commitMicros =
+            Math.min(write.commitMicros, groupRecords.get(lastFreeIndex).observedMicros());
+        if (firstPossibleIndex == lastFreeIndex) {
+          write.version = groupRecords.get(lastFreeIndex).position();
+          matched.set(lastFreeIndex);
+          commits.add(write);
+        }
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.fencecache.workload.check;
 
 import dev.fencecache.workload.check.OutboxMatcher.AuditedWrite;
+import dev.fencecache.workload.log.FaultLog.EndedHistory;
 import dev.fencecache.workload.log.LogRecord;
 import dev.fencecache.workload.traffic.Values;
 import io.netty.util.collection.LongObjectHashMap;
@@ -36,6 +37,7 @@ final class RowHistory {
   // misses the CPU cache at every step, and took two thirds of the checker's time.
   private @Nullable LongObjectHashMap<WriteRecord> uniqueAttempts;
   private CommitSequence commits = CommitSequence.EMPTY;
+  private UnorderedCommits unorderedCommits = UnorderedCommits.EMPTY;
 
   RowHistory(long initialValueHash) {
     initialState = new WriteRecord(initialValueHash, WriteRecord.BEFORE_RUN);
@@ -87,15 +89,10 @@ final class RowHistory {
 
   /** Records that a read returned the value {@code valueHash} at {@code timeMicros}. */
   void recordAnswer(long valueHash, int historyIndex, long version, long timeMicros) {
-    WriteRecord unique = findUniqueAttempt(valueHash);
+    WriteRecord unique = findOnlyAttempt(valueHash);
     if (unique != null) {
       unique.recordObservation(historyIndex, version, timeMicros);
-      return;
-    }
-    List<WriteRecord> candidates = findAttempts(valueHash);
-    if (candidates.size() == 1 && valueHash != initialState.valueHash) {
-      candidates.getFirst().recordObservation(historyIndex, version, timeMicros);
-    } else if (!candidates.isEmpty()) {
+    } else if (!findAttempts(valueHash).isEmpty()) {
       synchronized (this) {
         if (ambiguousAnswerTimes == null) {
           ambiguousAnswerTimes = new HashMap<>();
@@ -103,6 +100,14 @@ final class RowHistory {
         ambiguousAnswerTimes.merge(
             new AmbiguousAnswer(valueHash, historyIndex, version), timeMicros, Math::min);
       }
+    }
+  }
+
+  /** The same for an answer without a version. */
+  void recordUnversionedAnswer(long valueHash, long timeMicros) {
+    WriteRecord unique = findOnlyAttempt(valueHash);
+    if (unique != null) {
+      unique.recordUnversionedRead(Math.max(timeMicros, unique.scheduledMicros));
     }
   }
 
@@ -114,6 +119,9 @@ final class RowHistory {
       Predicate<WriteRecord> mayBeLost,
       Findings findings) {
     attributeAmbiguousAnswers(settings);
+    for (WriteRecord write : attempts) {
+      write.commitMicros = Math.min(write.commitMicros, write.unversionedReadMicros);
+    }
     var ordered = new ArrayList<WriteRecord>();
     if (settings.exactPositions()) {
       ordered.addAll(
@@ -154,7 +162,23 @@ final class RowHistory {
     }
     ordered.addFirst(initialState);
     commits = new CommitSequence(ordered, unorderedDeleteMicros);
+    collectUnorderedCommits(settings);
     outboxRecords = List.of();
+  }
+
+  UnorderedCommits getUnorderedCommits() {
+    return unorderedCommits;
+  }
+
+  /** Returns the attempt to write {@code valueHash}, unless other states have the same bytes. */
+  @Nullable WriteRecord findOnlyAttempt(long valueHash) {
+    if (uniqueAttempts != null) {
+      return uniqueAttempts.get(valueHash);
+    }
+    List<WriteRecord> candidates = findAttempts(valueHash);
+    return candidates.size() == 1 && valueHash != initialState.valueHash
+        ? candidates.getFirst()
+        : null;
   }
 
   CommitSequence getCommits() {
@@ -192,6 +216,35 @@ final class RowHistory {
     return findAttempts(valueHash).stream()
         .anyMatch(
             write -> write.index == WriteRecord.UNORDERED && write.scheduledMicros <= timeMicros);
+  }
+
+  private void collectUnorderedCommits(CheckSettings settings) {
+    List<WriteRecord> writes = attempts.stream().filter(WriteRecord::isReadWithoutVersion).toList();
+    if (writes.isEmpty()) {
+      return;
+    }
+    // Their histories are not known either, so any promotion may have lost them.
+    long lossStartMicros =
+        settings.faultLog().endedHistories().stream()
+            .mapToLong(EndedHistory::lossStartMicros)
+            .min()
+            .orElse(WriteRecord.NEVER);
+    if (!settings.exactPositions()
+        && settings.auditComplete()
+        && lossStartMicros == WriteRecord.NEVER) {
+      // Whatever the positions mean, the audit observes a record after each commit.
+      long lastRecordMicros =
+          outboxRecords.isEmpty()
+              ? WriteRecord.BEFORE_RUN
+              : outboxRecords.getLast().observedMicros();
+      for (WriteRecord write : writes) {
+        write.refuted = write.scheduledMicros > lastRecordMicros + settings.clockErrorMicros();
+      }
+    }
+    unorderedCommits =
+        new UnorderedCommits(
+            writes.stream().filter(write -> !write.refuted).toList(),
+            write -> write.commitMicros >= lossStartMicros);
   }
 
   /** Attributes each such answer to the write with its version, or else to the latest possible. */

@@ -41,7 +41,7 @@ final class SessionObservations {
   }
 
   /** Records that {@code operation} wrote or returned {@code commit}. Call in end time order. */
-  void addObservation(LogRecord.Operation operation, int id, WriteRecord commit) {
+  void addObservation(LogRecord.Operation operation, int id, WriteRecord commit, int commitIndex) {
     long endMicros = operation.endMicros();
     if (endMicros - commit.commitMicros > Promise.MAX_STALENESS_MICROS) {
       return;
@@ -54,8 +54,8 @@ final class SessionObservations {
     }
     long key = toKey(operation, id);
     Observation newest = findNewest(key);
-    if (newest == null || newest.commitIndex < commit.index) {
-      current.put(key, new Observation(commit.index, endMicros, operation.write(), newest));
+    if (newest == null || newest.commitIndex < commitIndex) {
+      current.put(key, new Observation(commitIndex, endMicros, operation.write(), newest));
     }
   }
 

@@ -154,14 +154,16 @@ final class WriteHistory {
           throw new IllegalStateException(
               "the logs do not belong to this workload: it does not schedule " + operation);
         }
-      } else if (history != null
-          && row.valueHash() >= 0
-          && row.version() != LogRecord.UNREPORTED_VERSION) {
-        history.recordAnswer(
-            row.valueHash(),
-            findHistoryIndex(row.historyId()),
-            row.version(),
-            operation.endMicros());
+      } else if (history != null && row.valueHash() >= 0) {
+        if (row.version() == LogRecord.UNREPORTED_VERSION) {
+          history.recordUnversionedAnswer(row.valueHash(), operation.endMicros());
+        } else {
+          history.recordAnswer(
+              row.valueHash(),
+              findHistoryIndex(row.historyId()),
+              row.version(),
+              operation.endMicros());
+        }
       }
     }
   }

@@ -34,11 +34,20 @@ final class WriteRecord {
   volatile int firstObservedHistoryIndex = Integer.MAX_VALUE;
   long firstObservedVersion;
 
+  /** The earliest end of a read that returned this value without a version. */
+  volatile long unversionedReadMicros = NEVER;
+
+  /** Whether the audit shows that the write did not commit, although such a read returned it. */
+  boolean refuted;
+
   /** Whether the database may have lost the write when it started its next history. */
   boolean mayBeLost;
 
   /** The index among the row's commits; the initial state has index 0. */
   int index = UNORDERED;
+
+  /** The index among the row's {@link UnorderedCommits}. */
+  int unorderedIndex = UNORDERED;
 
   /** The latest start of a read whose first missed write was this one. */
   volatile long lastMissMicros = BEFORE_RUN;
@@ -85,6 +94,19 @@ final class WriteRecord {
       }
       commitMicros = Math.min(commitMicros, timeMicros);
     }
+  }
+
+  void recordUnversionedRead(long endMicros) {
+    if (endMicros < unversionedReadMicros) {
+      synchronized (this) {
+        unversionedReadMicros = Math.min(unversionedReadMicros, endMicros);
+      }
+    }
+  }
+
+  /** Returns whether only answers without a version have shown this write. */
+  boolean isReadWithoutVersion() {
+    return !hasVersion() && unversionedReadMicros != NEVER;
   }
 
   void recordMiss(long startMicros) {
