@@ -68,6 +68,11 @@ public final class EngineClient implements ClusterClient, SessionFloors {
   }
 
   @Override
+  public boolean hasJsonValues() {
+    return engine.hasJsonValues();
+  }
+
+  @Override
   public boolean canPipelineCommits() {
     return engine.canPipelineCommits();
   }

@@ -56,6 +56,11 @@ final class ForwardingClient implements ClusterClient {
   }
 
   @Override
+  public boolean hasJsonValues() {
+    return client.hasJsonValues();
+  }
+
+  @Override
   public boolean canPipelineCommits() {
     return client.canPipelineCommits();
   }

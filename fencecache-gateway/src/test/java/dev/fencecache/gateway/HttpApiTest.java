@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.exception.OverloadedException;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.gateway.EmbeddedGateway.Caller;
@@ -37,6 +38,25 @@ class HttpApiTest {
     assertThat(sendRequest("GET /v1/keys/a", ""))
         .startsWith("HTTP/1.1 404")
         .contains("NOROW", "Fencecache-Token: 1@2");
+  }
+
+  @Test
+  void servesJsonOnlyIfDatabaseDeclaresIt() {
+    String reservedKey = Membership.RESERVED_PREFIX + "a";
+    client.putRow("a", "{\"b\":\"<script>\"}");
+    client.putRow(reservedKey, "}");
+    String keys = "{\"keys\": [\"a\", \"" + reservedKey + "\"]}";
+
+    assertThat(sendRequest("GET /v1/keys/a", ""))
+        .contains("Content-Type: application/octet-stream");
+    assertThat(sendRequest("POST /v1/batch-get?values=json", keys)).doesNotContain("\"value\"");
+
+    client.jsonValues = true;
+    assertThat(sendRequest("GET /v1/keys/a", ""))
+        .contains("Content-Type: application/json", "X-Content-Type-Options: nosniff");
+    assertThat(sendRequest("POST /v1/batch-get", keys)).doesNotContain("\"value\"");
+    assertThat(sendRequest("POST /v1/batch-get?values=json", keys))
+        .contains("\"value\":{\"b\":\"<script>\"},\"version\":1,", "\"value_base64\":\"fQ==\"");
   }
 
   @Test

@@ -44,6 +44,7 @@ final class ScriptedClient implements ClusterClient {
   final Set<Key> nearCacheKeys = new HashSet<>();
   ReadCallback lastReadCallback;
   boolean paused;
+  boolean jsonValues;
   boolean pipelinesCommits;
   boolean hasExactReceipts = true;
   final List<CommitOptions> commitOptions = new ArrayList<>();
@@ -195,6 +196,11 @@ final class ScriptedClient implements ClusterClient {
             callback.onFailure(drawError);
           }
         });
+  }
+
+  @Override
+  public boolean hasJsonValues() {
+    return jsonValues;
   }
 
   @Override

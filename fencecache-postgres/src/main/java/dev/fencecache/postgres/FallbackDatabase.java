@@ -135,6 +135,11 @@ final class FallbackDatabase implements ManagedDatabase, ConnectionHandler {
   }
 
   @Override
+  public boolean hasJsonValues() {
+    return true;
+  }
+
+  @Override
   public boolean hasOutboxCopy() {
     return true;
   }

@@ -175,6 +175,11 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   }
 
   @Override
+  public boolean hasJsonValues() {
+    return true;
+  }
+
+  @Override
   public boolean hasOutboxCopy() {
     return true;
   }

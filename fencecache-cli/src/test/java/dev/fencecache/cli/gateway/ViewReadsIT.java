@@ -105,8 +105,9 @@ class ViewReadsIT {
         .extracting(result -> result.getResult().decode(Codec.UTF_8))
         .containsExactly("{\"name\":\"Acme\"}", expected, null);
     assertThat(resp.get("offer:1")).isEqualTo(expected);
-    assertThat(sendRequest("/v1/keys/offer:1", HttpRequest.newBuilder()).body())
-        .isEqualTo(expected);
+    HttpResponse<String> response = sendRequest("/v1/keys/offer:1", HttpRequest.newBuilder());
+    assertThat(response.body()).isEqualTo(expected);
+    assertThat(response.headers().firstValue("Content-Type")).hasValue("application/json");
     assertThat(cluster.runCommand("get", "offer:1", "--json").assertSuccess())
         .contains(expected.replace("\"", "\\\""));
     assertThatThrownBy(() -> GatewayWrites.putValue(resp, "offer:1", "{}"))

@@ -77,6 +77,7 @@ public final class ClientEngine {
   private final OperationScheduler commitScheduler;
   private final Reader reader;
   private final int maxSessionKeyCount;
+  private volatile boolean jsonValues;
 
   /** Creates an engine that learns the membership from any of {@code seeds}. */
   public ClientEngine(NodeContext context, List<Member> seeds, ClientSettings settings) {
@@ -158,6 +159,11 @@ public final class ClientEngine {
   /** Returns what the current history shares with earlier ones. */
   public Lineage getLineage() {
     return prober.getWindow().lineage;
+  }
+
+  /** Returns whether the database's values are JSON texts. It is known before the first answer. */
+  public boolean hasJsonValues() {
+    return jsonValues;
   }
 
   /** Returns {@code message} with the reason why the primary refuses probes, if any. */
@@ -387,6 +393,7 @@ public final class ClientEngine {
   }
 
   private void handlePrimaryMembership(Membership primaryMembership) {
+    jsonValues = prober.hasJsonValues();
     membershipWatcher.offerMembership(primaryMembership);
     if (router.updateUncachedPrefixes(prober.getReadPolicy().uncachedPrefixes())) {
       nearCache.clear();

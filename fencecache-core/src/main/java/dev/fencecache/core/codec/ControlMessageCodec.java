@@ -83,11 +83,15 @@ final class ControlMessageCodec {
   private static void writeSettings(WireWriter out, SharedSettings settings) {
     out.writeLong(settings.hash())
         .writeObject(settings.membership(), MembershipCodec::writeMembership)
-        .writeObject(settings.readPolicy(), MembershipCodec::writeReadPolicy);
+        .writeObject(settings.readPolicy(), MembershipCodec::writeReadPolicy)
+        .writeBoolean(settings.jsonValues());
   }
 
   private static SharedSettings readSettings(WireReader in) {
     return new SharedSettings(
-        in.readLong(), MembershipCodec.readMembership(in), MembershipCodec.readReadPolicy(in));
+        in.readLong(),
+        MembershipCodec.readMembership(in),
+        MembershipCodec.readReadPolicy(in),
+        in.readBoolean());
   }
 }

@@ -76,6 +76,11 @@ public interface Database {
    */
   void read(List<Key> keys, Callback<List<@Nullable Answer>> callback);
 
+  /** Returns whether the value of every row outside the reserved prefix is a JSON text. */
+  default boolean hasJsonValues() {
+    return false;
+  }
+
   /** Returns the error of a read that is known to fail, so that it uses no capacity, or null. */
   default @Nullable RequestError findRefusal(List<Key> keys) {
     return null;

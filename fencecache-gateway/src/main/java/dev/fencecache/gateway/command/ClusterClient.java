@@ -41,6 +41,11 @@ public interface ClusterClient {
     return false;
   }
 
+  /** Returns whether the value of every row outside the reserved prefix is a JSON text. */
+  default boolean hasJsonValues() {
+    return false;
+  }
+
   /** Yields {@code count} permits that the primary draws after this call, in rising order. */
   void drawPermits(int count, ResultCallback<List<Permit>> callback);
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * a repeat or is too late. Its timeout runs from its arrival. Confined to the event loop.
  */
 public final class CommitCommand extends Command {
-  private static final byte[] RESERVED_PREFIX = Membership.RESERVED_PREFIX.getBytes(UTF_8);
+  static final byte[] RESERVED_PREFIX = Membership.RESERVED_PREFIX.getBytes(UTF_8);
 
   /**
    * {@code QUEUED} becomes {@code PREPARING}, which becomes {@code SENT} or {@code FAILED}. {@code

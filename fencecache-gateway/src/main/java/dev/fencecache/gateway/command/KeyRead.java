@@ -48,6 +48,12 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
     return view != null;
   }
 
+  /** Returns whether the database declares the value to be JSON. Its bytes play no part. */
+  public boolean isJson() {
+    return command.getQueue().getClient().hasJsonValues()
+        && !key.startsWith(CommitCommand.RESERVED_PREFIX);
+  }
+
   public @Nullable FenceCacheException getError() {
     return error;
   }

@@ -22,7 +22,9 @@ final class BatchResults {
 
   private BatchResults() {}
 
-  static ByteBuf encodeResults(ReadCommand command, ByteBufAllocator allocator) {
+  /** With {@code embedsJson}, a JSON value is embedded as it is, and any other is still Base64. */
+  static ByteBuf encodeResults(
+      ReadCommand command, boolean embedsJson, ByteBufAllocator allocator) {
     int expectedBytes = RESULT_OVERHEAD_BYTES;
     int maxValueBytes = 0;
     for (int index = 0; index < command.getKeyCount(); index++) {
@@ -47,6 +49,10 @@ final class BatchResults {
       byte[] value = read.getAnswer().value();
       if (value == null) {
         text.append(",\"found\":false");
+      } else if (embedsJson && read.isJson()) {
+        moveText(text.append(",\"found\":true,\"value\":"), body);
+        body.writeBytes(value);
+        text.append(",\"version\":").append(read.getAnswer().version());
       } else {
         moveText(text.append(",\"found\":true,\"value_base64\":\""), body);
         body.writeBytes(base64, 0, Base64.getEncoder().encode(value, base64));

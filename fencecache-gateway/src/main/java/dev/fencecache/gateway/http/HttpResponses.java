@@ -70,7 +70,8 @@ final class HttpResponses {
       HttpResponseStatus status = Preconditions.evaluateRead(requestHeaders, entityTag);
       response =
           status.equals(HttpResponseStatus.OK)
-              ? new HttpReply(status, BINARY_TYPE, Unpooled.wrappedBuffer(value))
+              ? new HttpReply(
+                  status, read.isJson() ? JSON_TYPE : BINARY_TYPE, Unpooled.wrappedBuffer(value))
               : createEmpty(status);
       response.addHeader("ETag", entityTag).addHeader(VERSION_HEADER, read.getAnswer().version());
     }

@@ -27,6 +27,7 @@ final class HttpRouter {
   private static final String KEY_PATH_PREFIX = "/v1/keys/";
   private static final String BATCH_PATH = "/v1/batch-get";
   private static final String SYNC_PATH = "/v1/sync";
+  private static final String VALUES_PARAMETER = "values";
   private static final List<String> POST_PATHS =
       List.of(BATCH_PATH, SYNC_PATH, CommitRoutes.PERMITS_PATH, CommitRoutes.COMMIT_PATH);
 
@@ -87,13 +88,15 @@ final class HttpRouter {
                 ReadParameters.SYNC,
                 maxReplyBytes,
                 read -> responder.accept(createSyncResponse(read)));
-        default ->
-            new ReadCommand(
-                queue,
-                JsonBodies.parseKeys(body),
-                parseReadParameters(request, uri),
-                maxReplyBytes,
-                read -> responder.accept(createBatchResponse(read)));
+        default -> {
+          boolean embedsJson = uri.parameters().containsKey(VALUES_PARAMETER);
+          yield new ReadCommand(
+              queue,
+              JsonBodies.parseKeys(body),
+              parseReadParameters(request, uri),
+              maxReplyBytes,
+              read -> responder.accept(createBatchResponse(read, embedsJson)));
+        }
       };
     } catch (IllegalArgumentException e) {
       throw new HttpError(
@@ -135,11 +138,11 @@ final class HttpRouter {
         maxStalenessNanos = Arguments.parseStalenessNanos(name, value);
       } else if (name.equals("primary") && (value.equals("true") || value.equals("false"))) {
         primaryOnly = Boolean.parseBoolean(value);
-      } else {
+      } else if (!name.equals(VALUES_PARAMETER) || !value.equals("json")) {
         throw new IllegalArgumentException(
             "query parameter "
                 + Arguments.quoteText(name + "=" + value)
-                + " must be max_staleness_ms=N, primary=true or primary=false");
+                + " must be max_staleness_ms=N, primary=true, primary=false or values=json");
       }
     }
     return new ReadParameters(
@@ -161,7 +164,7 @@ final class HttpRouter {
   }
 
   /** Reports errors by key, unless no key has an answer. */
-  private HttpReply createBatchResponse(ReadCommand read) {
+  private HttpReply createBatchResponse(ReadCommand read, boolean embedsJson) {
     FenceCacheException error = read.findFirstError();
     if (error != null
         && IntStream.range(0, read.getKeyCount())
@@ -172,7 +175,7 @@ final class HttpRouter {
         new HttpReply(
             HttpResponseStatus.OK,
             HttpResponses.JSON_TYPE,
-            BatchResults.encodeResults(read, allocatorSource.get())));
+            BatchResults.encodeResults(read, embedsJson, allocatorSource.get())));
   }
 
   private HttpReply addToken(HttpReply response) {

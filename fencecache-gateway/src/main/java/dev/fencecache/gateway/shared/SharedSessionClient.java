@@ -75,6 +75,11 @@ public final class SharedSessionClient implements ClusterClient {
   }
 
   @Override
+  public boolean hasJsonValues() {
+    return local.hasJsonValues();
+  }
+
+  @Override
   public boolean canPipelineCommits() {
     return local.canPipelineCommits();
   }

@@ -98,7 +98,8 @@ final class MembershipPublisher implements ConnectionHandler {
             .filter(member -> member.role() == Role.PRIMARY_GROUP || member.role() == Role.REPLICA)
             .toList();
     this.clusterHash = clusterHash;
-    this.sharedSettings = SharedSettings.of(control.getMembership(), ReadPolicy.CACHE_ALL);
+    this.sharedSettings =
+        SharedSettings.of(control.getMembership(), ReadPolicy.CACHE_ALL, database.hasJsonValues());
   }
 
   void setConfiguredPolicy(ReadPolicy policy) {
@@ -189,7 +190,10 @@ final class MembershipPublisher implements ConnectionHandler {
 
   private void updateSharedSettings() {
     sharedSettings =
-        SharedSettings.of(control.getMembership(), configuredPolicy.merge(storedPolicy));
+        SharedSettings.of(
+            control.getMembership(),
+            configuredPolicy.merge(storedPolicy),
+            database.hasJsonValues());
   }
 
   private void loadMembership() {

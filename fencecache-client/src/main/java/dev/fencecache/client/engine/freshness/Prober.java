@@ -80,6 +80,10 @@ public final class Prober {
     return source.getPrimarySettings().readPolicy();
   }
 
+  public boolean hasJsonValues() {
+    return source.getPrimarySettings().jsonValues();
+  }
+
   /** Sets where the client runs. It must precede the first membership. */
   public void setLocation(Location location) {
     source.setLocation(location);
