@@ -6,7 +6,6 @@ import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.database.Callback;
-import dev.fencecache.core.flow.OpenLoopDetector;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.store.instance.StoreSettings;
 import dev.fencecache.store.state.LogEntry;
@@ -33,12 +32,6 @@ final class ProposalQueue {
   private static final int FULL_WINDOW_TRANSACTION_COUNT = 20;
 
   private static final int CHECKS_PER_WINDOW = 5;
-
-  /** Independent writers lose no throughput by waiting, so their window is this much longer. */
-  private static final int OPEN_LOOP_WINDOW_FACTOR = 2;
-
-  private static final int MIN_COMMITS_PER_OPEN_LOOP_WINDOW = 8;
-
   private static final long MAX_WAIT_NANOS = Duration.ofMillis(250).toNanos();
 
   /** Fewer waiting commits indicate a bulk load or a brief stall, and not overload. */
@@ -49,12 +42,9 @@ final class ProposalQueue {
   private final Consumer<Proposal> submitter;
   private final ArrayDeque<Proposal> queued = new ArrayDeque<>();
   private final List<Proposal> submitted = new ArrayList<>();
-  private final long openLoopWindowNanos;
-  private final OpenLoopDetector detector;
   private int submittedCount;
   private long queuedBytes;
   private int queuedCommitCount;
-  private int unrecordedCommitCount;
   private long nextId;
   private long nextSubmitAtNanos;
   private boolean submitScheduled;
@@ -66,11 +56,6 @@ final class ProposalQueue {
     // A random start keeps these ids apart from those of other members and earlier processes.
     this.nextId = context.getRandom().nextLong();
     this.nextSubmitAtNanos = context.getClock().readNanos();
-    openLoopWindowNanos = OPEN_LOOP_WINDOW_FACTOR * settings.groupCommitWindow().toNanos();
-    detector =
-        new OpenLoopDetector(
-            MIN_COMMITS_PER_OPEN_LOOP_WINDOW * 1e9 / (double) openLoopWindowNanos,
-            nextSubmitAtNanos);
   }
 
   /** Queues a commit, unless the queue is full. */
@@ -89,7 +74,6 @@ final class ProposalQueue {
     proposal.byteCount += size;
     queuedBytes += size;
     queuedCommitCount++;
-    unrecordedCommitCount++;
     scheduleSubmit();
     return true;
   }
@@ -197,8 +181,6 @@ final class ProposalQueue {
     long delayNanos = nextSubmitAtNanos - context.getClock().readNanos();
     if (delayNanos <= 0 || isFirstProposalFull()) {
       context.execute(this::submitFirstProposal);
-    } else if (detector.isDelayAllowed()) {
-      context.schedule(delayNanos, this::submitFirstProposal);
     } else {
       long previousBytes = queuedBytes;
       context.schedule(
@@ -226,10 +208,7 @@ final class ProposalQueue {
     queuedBytes -= proposal.byteCount;
     queuedCommitCount -= proposal.transactions.size();
     submittedCount++;
-    long nowNanos = context.getClock().readNanos();
-    detector.recordArrivals(unrecordedCommitCount, nowNanos);
-    unrecordedCommitCount = 0;
-    nextSubmitAtNanos = nowNanos + computeWindowNanos(proposal);
+    nextSubmitAtNanos = context.getClock().readNanos() + computeWindowNanos(proposal);
     for (Proposal prefix; (prefix = proposal.splitOffPrefix(nextId++)) != null; ) {
       submitEntry(prefix);
     }
@@ -246,9 +225,6 @@ final class ProposalQueue {
    * Most of the cost is per entry, so concurrent writers wait for each other. A lone one does not.
    */
   private long computeWindowNanos(Proposal proposal) {
-    if (detector.isDelayAllowed()) {
-      return openLoopWindowNanos;
-    }
     long concurrency =
         Math.clamp(proposal.transactions.size() - 1L, 0, FULL_WINDOW_TRANSACTION_COUNT);
     return settings.groupCommitWindow().toNanos() * concurrency / FULL_WINDOW_TRANSACTION_COUNT;
