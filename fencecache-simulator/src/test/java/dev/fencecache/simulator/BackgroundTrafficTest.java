@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The same limits per process hold at each size, so only reads grow with clients times nodes. */
 class BackgroundTrafficTest {
@@ -51,6 +52,25 @@ class BackgroundTrafficTest {
                 / nodeIds.size()
                 / clientCount)
         .isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {9, 36})
+  void sendsEachClientOneFramePerTickAndEachNodeOnePerCollector(int cacheCount) {
+    var scenario = new Scenario(Plans.createWithSmallClients(cacheCount, 3));
+    scenario.generateReads(900, 2, () -> Scenario.KEY);
+    var meter = new TrafficMeter(scenario.cluster);
+
+    scenario.runMillis(20 * FeedMessage.TICK.toMillis());
+
+    assertThat(
+            meter.countMessages(
+                sent -> sent.type() == FeedMessage.Frame.class && sent.isToClient()))
+        .isEqualTo(20 * 3);
+    assertThat(
+            meter.countMessages(
+                sent -> sent.type() == FeedMessage.Frame.class && sent.isToCacheNode()))
+        .isEqualTo(20L * cacheCount * 2);
   }
 
   @ParameterizedTest

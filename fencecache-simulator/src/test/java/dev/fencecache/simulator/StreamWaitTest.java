@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Key;
-import dev.fencecache.server.origin.OriginSettings;
 import dev.fencecache.simulator.cluster.ClusterPlan;
 import dev.fencecache.simulator.cluster.DatabaseKind;
 import java.time.Duration;
@@ -14,12 +13,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The primary has no capacity for fences. */
+/** With the default settings, the key's fence ends a wait before the stream does. */
 class StreamWaitTest {
-  private final Scenario scenario =
-      new Scenario(
-          ClusterPlan.createDefault(DatabaseKind.EXACT, 4, 30_000)
-              .withOrigin(OriginSettings.DEFAULTS.withFenceReadsPerSecond(0)));
+  private final Scenario scenario = new Scenario(createPlan());
+
+  ClusterPlan createPlan() {
+    return ClusterPlan.createDefault(DatabaseKind.EXACT, 4, 30_000);
+  }
+
+  boolean servesFences() {
+    return true;
+  }
 
   @BeforeEach
   void cacheRow() {
@@ -37,7 +41,8 @@ class StreamWaitTest {
       assertThat(scenario.readValue(scenario.reader)).isEqualTo("v1");
     }
 
-    assertThat(scenario.getCount("cache stream_waits_total outcome reached")).isPositive();
+    assertThat(scenario.getCount("cache stream_waits_total outcome reached") > 0)
+        .isEqualTo(!servesFences());
     assertThat(scenario.getDatabaseReadCount()).isEqualTo(databaseReadCount);
     assertThat(scenario.getCount("client hedges_total outcome sent")).isZero();
   }
@@ -55,7 +60,7 @@ class StreamWaitTest {
     }
 
     assertThat(scenario.getCount("cache stream_waits_total outcome timed_out") > 0)
-        .isEqualTo(relaysAreDown);
+        .isEqualTo(relaysAreDown && !servesFences());
   }
 
   @Test
