@@ -74,7 +74,7 @@ end:
   :: atomic { position < LAST_POSITION -> append_record(THIS_KEY) }
   :: atomic { position < LAST_POSITION -> append_record(WHOLE_PREFIX) }
   :: atomic { loaded_through < position -> loaded_through++ }
-  :: atomic { truncated_through < loaded_through -> truncated_through++ }
+  :: atomic { truncated_through < loaded_through -> truncated_through++; records[truncated_through] = OTHER_KEY }
   :: atomic { history == 0 -> promote_standby() }
   :: atomic {
        has_entry = true;
