@@ -1,6 +1,5 @@
 package dev.fencecache.postgres;
 
-import dev.fencecache.core.data.CommitRefusals;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.runtime.NodeContext;
@@ -184,14 +183,11 @@ final class CommitQueue {
                 entry ->
                     !entry.isRunning
                         && (nowNanos - entry.queuedAtNanos > MAX_QUEUE_TIME.toNanos()
-                            || entry.commit.isExpired()
-                            || entry.commit.isLate()))
+                            || entry.commit.isExpired()))
             .toList();
     for (Entry entry : overdueEntries) {
       if (entry.commit.isExpired()) {
         entry.commit.fail(ErrorCode.UNAVAILABLE, "the commit waited too long at the origin");
-      } else if (entry.commit.isLate()) {
-        entry.commit.fail(CommitRefusals.LATE_ATTEMPT);
       } else {
         refuseCommit(entry);
       }
@@ -388,7 +384,7 @@ final class CommitQueue {
     Entry first = group.getFirst();
     return new Attempt(
         group.stream().map(entry -> entry.commit.startAttempt()).toList(),
-        /* mayUsePlan= */ group.size() == 1 && !first.hasFailedAlone,
+        /* mayUsePlan= */ group.size() == 1 && !first.hasFailedAlone && !first.commit.isLate(),
         /* isRetry= */ first.commit.hasFailedAttempt(),
         first.wasBlocked);
   }

@@ -41,6 +41,9 @@ final class PendingCommit {
   /** PostgreSQL's message can quote a whole value. */
   private static final int MAX_REJECTION_LENGTH = 1000;
 
+  /** An attempt with this start writes nothing, and only finds an earlier attempt's outcome. */
+  private static final long EXPIRED_START_POSITION = -1;
+
   private final TransactionRequest transaction;
   private final CommitAttempt attempt;
   private final List<Key> keys;
@@ -91,6 +94,9 @@ final class PendingCommit {
         transaction.findPermit() != null
             ? Long.MAX_VALUE
             : attempt.findStartPosition(sequencer.getLog().getLineage());
+    if (isLate()) {
+      startPosition = EXPIRED_START_POSITION;
+    }
     // A permit orders its commit among later edits, so that may end after the deadline.
     boolean needsDeadline = transaction.findPermit() == null && attempt.deadlineNanos() != null;
     return new Request(
@@ -175,7 +181,7 @@ final class PendingCommit {
       case EXPIRED_PERMIT -> fail(CommitRefusals.EXPIRED_PERMIT);
       case UNDRAWN_PERMIT -> fail(CommitRefusals.UNDRAWN_PERMIT);
       case FORGOTTEN_ID -> fail(CommitRefusals.FORGOTTEN_ID);
-      case EXPIRED -> fail(CommitRefusals.EXPIRED_ATTEMPT);
+      case EXPIRED -> fail(isLate() ? CommitRefusals.LATE_ATTEMPT : CommitRefusals.EXPIRED_ATTEMPT);
       case MISSING_PREDECESSOR -> fail(CommitRefusals.MISSING_PREDECESSOR);
       case SUPERSEDED -> fail(CommitRefusals.SUPERSEDED_ATTEMPT);
       case REUSED_ID -> fail(ErrorCode.INVALID_REQUEST, "request_id was used for other writes");

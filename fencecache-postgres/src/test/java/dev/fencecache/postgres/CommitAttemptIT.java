@@ -159,18 +159,20 @@ class CommitAttemptIT extends PostgresFixture {
   }
 
   @Test
-  void startsNoAttemptAfterItsDeadline() {
+  void onlyReportsEarlierOutcomeAfterDeadline() {
     TransactionRequest transaction = createAttempt(WRITER_ID, 0, createPriceWrite(1, 11));
 
     assertThat(runCommit(addTimeout(transaction, Duration.ZERO))).isEqualTo("UNAVAILABLE");
     assertThat(readPrice(1)).isEqualTo(10);
     assertThat(runCommit(addTimeout(transaction, Duration.ofMinutes(1)))).isEqualTo("OK");
+    assertThat(runCommit(addTimeout(transaction, Duration.ZERO))).isEqualTo("OK");
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 11", "true, 12"})
-  void commitsAttemptOnlyIfItHasItsLocksBeforeItsDeadline(boolean isLate, int expectedPrice)
-      throws Exception {
+  @CsvSource({"false, 1, 11", "true, 1, 12", "false, 3, 11", "true, 3, 10"})
+  void commitsAttemptOnlyIfItHasItsLocksBeforeItsDeadline(
+      boolean isLate, int laterId, int expectedPrice) throws Exception {
+    runSql("INSERT INTO product VALUES (3)");
     Connection lockHolder = beginTransaction("SELECT FROM product WHERE id = 2 FOR UPDATE");
     var isInTime = new AtomicBoolean(true);
     FutureTask<?> attempt =
@@ -178,11 +180,13 @@ class CommitAttemptIT extends PostgresFixture {
     waitForRowLockWaiter();
 
     isInTime.set(!isLate);
-    runSql("UPDATE product SET price = 12 WHERE id = 1");
+    runSql("UPDATE product SET price = 12 WHERE id = " + laterId);
     lockHolder.commit();
 
     TestOrigin.waitUntil(attempt::isDone);
     assertThat(readPrice(1)).isEqualTo(expectedPrice);
+    assertThat(queryLong(connection, "SELECT count(*) FROM product WHERE id = 2"))
+        .isEqualTo(isLate ? 1 : 0);
   }
 
   @Test
