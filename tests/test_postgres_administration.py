@@ -132,7 +132,6 @@ def test_write_without_trigger_flag_is_noticed_next_to_grant(database: Database,
     assert wait_until(lambda: connection.get("product:1") != old_value, 6)
 
 
-@expect_failure("a trigger that no round sees leaves no trace in the catalog")
 def test_write_that_a_temporary_outbox_trigger_discards_is_noticed(database: Database, cluster: Cluster) -> None:
     database.run_sql("CREATE TABLE product (id int PRIMARY KEY, price int); INSERT INTO product VALUES (1, 10)")
     database.run_sql("CREATE FUNCTION discard_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'")

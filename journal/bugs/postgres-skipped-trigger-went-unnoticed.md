@@ -8,6 +8,5 @@
 - **Fix:** every new version of a table's `pg_class` row invalidates it, and the hash is gone. Foreign objects stop service until they are removed. A restart adopts the prepared writers, and a read is refused between a tracked writer's end and the round that records it.
 - **Not a bug:** `session_replication_role` and `DISABLE TRIGGER` with two-phase commit. The trigger is `ENABLE ALWAYS`, and the DDL waits for prepared writers.
 - **Rejected for case 1:** the number of row versions would tell an ordinary migration from one beside an update of the flag. `cmin` covers only the last transaction, pruning removes the chain, an old snapshot would hold back vacuum, and statistics arrive late. So nothing in the catalog can decide it.
-- **Cost:** a first `GRANT`, a new check constraint or uncached column, and a change of owner or storage parameters now invalidate the table. A migration avoids that with `confirm_migration`.
-- **Limit:** a `BEFORE` trigger on the outbox that its owner creates and drops between two rounds leaves no trace.
+- **Cost:** a first `GRANT`, a new check constraint or uncached column, and a change of owner or storage parameters now invalidate the table. [The operator can turn that off](../postgres-unseen-changes.md).
 - **Tests:** `CatalogFactIT`, `OwnSchemaIT`, `PreparedTransactionIT`.

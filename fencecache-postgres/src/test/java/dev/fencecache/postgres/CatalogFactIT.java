@@ -19,9 +19,6 @@ class CatalogFactIT extends PostgresFixture {
   private static final String SET_FLAG_SQL =
       "UPDATE pg_class SET relhastriggers = %s WHERE oid = '%s'::regclass;";
 
-  private static final String CONFIRM_MIGRATION_SQL =
-      "SELECT fencecache.confirm_migration('product'), fencecache.confirm_migration('book');";
-
   private TestOrigin origin;
   private LogPosition start;
 
@@ -137,21 +134,26 @@ class CatalogFactIT extends PostgresFixture {
         "ALTER TABLE product OWNER TO pg_monitor",
         "ALTER TABLE product REPLICA IDENTITY FULL"
       })
-  void invalidatesNothingAfterConfirmedMigration(String statement) throws SQLException {
-    runSql("BEGIN;" + statement + ";" + CONFIRM_MIGRATION_SQL + "COMMIT");
+  void invalidatesNothingAfterMigrationOfTrustedCatalog(String statement) throws SQLException {
+    runSql(TRUST_CATALOG_SQL);
+    installTable("book");
+
+    runSql(statement);
 
     assertThat(origin.listInvalidations(start)).isEmpty();
   }
 
   @Test
-  void invalidatesTableAfterChangeThatConfirmationDoesNotCover() throws SQLException {
-    runSql("BEGIN;" + CONFIRM_MIGRATION_SQL + "GRANT SELECT ON product TO PUBLIC; COMMIT");
+  void invalidatesTableAfterChangeThatTrustDoesNotCover() throws SQLException {
+    runSql(TRUST_CATALOG_SQL + "; TRUNCATE product");
     assertThat(origin.listInvalidations(start)).containsExactly("product:*");
-    LogPosition granted = origin.probe();
+    LogPosition truncated = origin.probe();
 
-    runSql("BEGIN; TRUNCATE product;" + CONFIRM_MIGRATION_SQL + "COMMIT");
+    runSql("SELECT fencecache.trust_catalog(false); GRANT SELECT ON product TO PUBLIC");
+    assertThat(origin.listInvalidations(truncated)).containsExactly("product:*");
 
-    assertThat(origin.listInvalidations(granted)).containsExactly("product:*");
+    runSql(TRUST_CATALOG_SQL + ";" + SET_FLAG_SQL.formatted(false, "product"));
+    assertThatThrownBy(() -> origin.read("product:1")).hasMessageContaining("trigger");
   }
 
   @Test

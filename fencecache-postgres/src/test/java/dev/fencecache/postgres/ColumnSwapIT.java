@@ -104,7 +104,8 @@ class ColumnSwapIT extends ViewFixture {
     LogPosition start = origin.probe();
 
     // Otherwise an update of pg_class would invalidate every view, whatever the trigger had read.
-    runSql("BEGIN;" + statements + "SELECT fencecache.confirm_migration('product'); COMMIT");
+    runSql(TRUST_CATALOG_SQL);
+    runSql(statements);
 
     assertThat(origin.listInvalidations(start)).contains("top:*").doesNotContain("page:*");
   }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.postgres.jdbc.Sql;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +20,8 @@ class OwnSchemaIT extends ViewFixture {
       "CREATE OR REPLACE FUNCTION RECORDER() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'";
   private static final String DISCARDING_RULE =
       "CREATE RULE discard AS ON INSERT TO fencecache.outbox DO INSTEAD NOTHING";
+  private static final String DISCARDING_TRIGGER =
+      "CREATE TRIGGER discard BEFORE INSERT ON fencecache.outbox FOR EACH ROW EXECUTE FUNCTION discard()";
   private static final String UPDATE = "UPDATE product SET title = 'Chair' WHERE id = 42";
 
   private TestOrigin origin;
@@ -107,6 +111,67 @@ class OwnSchemaIT extends ViewFixture {
     runSql(removal);
 
     assertUnrelatedHistory();
+  }
+
+  /** After an earlier rule, the object leaves no trace in the catalog. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        DISCARDING_RULE + " | DROP RULE discard ON fencecache.outbox",
+        DISCARDING_TRIGGER + " | DROP TRIGGER discard ON fencecache.outbox",
+        "CREATE TRIGGER misname BEFORE INSERT ON fencecache.outbox FOR EACH ROW EXECUTE FUNCTION misname()"
+            + " | DROP TRIGGER misname ON fencecache.outbox"
+      })
+  void invalidatesWriteBesideObjectThatNoRoundSees(String creation, String removal)
+      throws Exception {
+    runSql(
+        """
+        ALTER TABLE fencecache.outbox SET (autovacuum_enabled = off);
+        CREATE FUNCTION discard() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE FUNCTION misname() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.key := NEW.key || 0; RETURN NEW; END'
+        """);
+    runSql(DISCARDING_RULE + "; DROP RULE discard ON fencecache.outbox");
+    TestOrigin.waitUntil(origin::canProbe);
+    runSql("UPDATE product SET rank = 0");
+    start = origin.probe();
+    closeResource(origin);
+
+    // The writer has its plans, and waits for the object's lock.
+    Connection creator = beginTransaction(creation);
+    var writer = new FutureTask<>(() -> Sql.runStatements(connection, UPDATE));
+    Thread.startVirtualThread(writer);
+    TestOrigin.waitUntil(
+        () -> queryLong(creator, "SELECT count(*) FROM pg_locks WHERE NOT granted") > 0);
+    creator.commit();
+    writer.get();
+    runSql(removal);
+
+    origin = startPrimaryOrigin();
+    assertThat(origin.listInvalidations(start)).contains("product:*", "row:*");
+    LogPosition head = origin.probe();
+    runSql("DELETE FROM product WHERE id = 43");
+    assertThat(origin.listInvalidations(head)).containsExactlyInAnyOrder("product:43", "row:43");
+  }
+
+  @Test
+  void answersNoProbeWhileRuleDiscardsBatches() throws SQLException {
+    runSql(DISCARDING_RULE.replace("outbox", "batch") + ";" + UPDATE);
+
+    assertThat(origin.canProbe()).isFalse();
+    runSql("DROP RULE discard ON fencecache.batch");
+
+    assertUnrelatedHistory();
+  }
+
+  @Test
+  void refusesWriteThatNoTableCanRecord() throws SQLException {
+    runSql(
+        "CREATE RULE discard AS ON INSERT TO fencecache.listing_change DO INSTEAD NOTHING;"
+            + "CREATE FUNCTION discard() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';"
+            + DISCARDING_TRIGGER.replace("outbox", "bulk_write"));
+
+    assertThatThrownBy(() -> runSql(UPDATE)).hasMessageContaining("trigger discard");
   }
 
   @Test

@@ -226,6 +226,36 @@ class PermitIT extends PostgresFixture {
     assertThat(origin.runCommit(origin.drawPermit(), SELLER_WRITE)).isEqualTo("OK");
   }
 
+  /**
+   * No origin runs, so no round sees the migration. A temporary table is a change of the catalog.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "TRUNCATE product, SUPERSEDED",
+    "ALTER TABLE product ALTER stock TYPE bigint USING 0, UNAVAILABLE",
+    "CREATE TEMP TABLE scratch () ON COMMIT DROP; DELETE FROM product, SUPERSEDED"
+  })
+  void refusesPermitWhoseTriggerHidesLaterMigration(String statement, String expectedOutcome)
+      throws Exception {
+    createSellerTrigger("NOT DEFERRABLE", statement);
+    Permit permit = origin.drawPermit();
+    closeResource(origin);
+    Connection migration = beginTransaction("ALTER TABLE product ALTER stock TYPE int8 USING 22");
+    Connection session = openSession();
+    var delayed = new TransactionRequest(permit, List.of(SELLER_WRITE));
+    var attempt = new FutureTask<>(() -> applyTransaction(session, delayed));
+    Thread.startVirtualThread(attempt);
+    waitForBlockedSession();
+
+    migration.commit();
+
+    assertThat(attempt).failsWithin(Duration.ofMinutes(1));
+    Sql.runStatements(session, "ROLLBACK");
+    origin = startPrimaryOrigin();
+    assertThat(origin.runCommit(permit, SELLER_WRITE)).isEqualTo(expectedOutcome);
+    assertThat(queryLong(connection, "SELECT sum(stock) FROM product")).isEqualTo(44);
+  }
+
   @Test
   void refusesCascadeThatFollowsLaterEditInItsGroup() throws SQLException {
     runSql(

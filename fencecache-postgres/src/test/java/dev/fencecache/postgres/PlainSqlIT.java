@@ -73,7 +73,7 @@ class PlainSqlIT extends PostgresFixture {
           ``                  | ALTER TYPE color ADD VALUE 'blue' BEFORE 'red'
           ``                  | CREATE TABLE part_new PARTITION OF part DEFAULT
           part:*              | ALTER TABLE part_low RENAME TO part_first
-          ``                  | BEGIN; ALTER TABLE part_low RENAME TO part_first; SELECT fencecache.confirm_migration('part'); COMMIT
+          ``                  | SELECT fencecache.trust_catalog(); ALTER TABLE part_low RENAME TO part_first
           ``                  | ALTER TABLE product ALTER price SET DEFAULT 1, ALTER price SET NOT NULL
           ``                  | GRANT SELECT (price) ON product TO PUBLIC
           ``                  | VACUUM (FREEZE, ANALYZE)

@@ -120,6 +120,34 @@ class PlannedCommitIT extends PostgresFixture {
     assertThat(origin.readText("product:1")).contains("\"fee\":9.49");
   }
 
+  /** Without array_nulls, the statement also names the type beneath the column's domain. */
+  @Test
+  void rollsBackWriteWhosePlanNamesReplacedBaseType() throws SQLException {
+    runSql(
+        """
+        CREATE TYPE charge AS (amount numeric(10, 2));
+        CREATE DOMAIN fee AS charge;
+        ALTER TABLE product ADD fee fee
+        """);
+    Sql.runStatements(session, "SET array_nulls = off");
+    origin.probe();
+    assertThat(tryApply(createWrite("product:1", "{\"fee\":{\"amount\":2}}"))).isNotNull();
+    runSql(
+        """
+        ALTER TYPE charge RENAME TO old_charge;
+        CREATE TYPE charge AS (amount numeric(10, 0));
+        CREATE CAST (charge AS old_charge) WITH INOUT
+        """);
+    origin.probe();
+    Write write = createWrite("product:1", "{\"fee\":{\"amount\":9.49}}");
+
+    assertThatThrownBy(() -> tryApply(write)).isInstanceOf(SQLException.class);
+
+    Sql.runStatements(session, "ROLLBACK");
+    assertThat(tryApply(write)).isNotNull();
+    assertThat(origin.readText("product:1")).contains("9.49");
+  }
+
   @Test
   void doesNotReportSameValueIfOnlyTriggerChangedRow() throws SQLException {
     runSql(

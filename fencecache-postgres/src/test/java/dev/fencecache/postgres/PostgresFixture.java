@@ -31,6 +31,7 @@ abstract class PostgresFixture {
   static final double READS_PER_SECOND = 1e6;
   static final String PRIMARY_ID = "primary-1";
   static final String CONFIRM_SQL = "SELECT fencecache.confirm_primary()";
+  static final String TRUST_CATALOG_SQL = "SELECT fencecache.trust_catalog()";
 
   private static final int PORT_COUNT = 63;
   private static final PortReservation PORTS = PortReservation.reserve(PORT_COUNT);

@@ -62,7 +62,7 @@ class ViewIT extends ViewFixture {
           page:42 slug:lamp top:7  | DELETE FROM product WHERE id = 42
           ``                       | UPDATE variant SET stock = 3; UPDATE seller SET iban = '', name = name
           ``                       | ALTER TABLE product DROP details
-          ``                       | BEGIN; ALTER TABLE product ADD weight integer DEFAULT 1; SELECT fencecache.confirm_migration('product'); COMMIT
+          ``                       | SELECT fencecache.trust_catalog(); ALTER TABLE product ADD weight integer DEFAULT 1, DROP details
           page:*                   | TRUNCATE variant
           """)
   void invalidatesOnlyKeysThatUseChangedColumns(String expectedKeys, String statement)

@@ -30,10 +30,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Like {@link StoreScenarioIT}, for the failures that need open transactions or SQL errors. */
 class PostgresScenarioIT {
-  /** Ends a change of grants without an invalidation of the table. */
-  private static final String CONFIRMED_COMMIT_SQL =
-      "SELECT fencecache.confirm_migration('product'); COMMIT";
-
   private static final String CACHE_ID = "cache-1";
   private static final int HOT_READS_PER_SECOND = 5000;
   private static final int OUTAGE_SECONDS = 10;
@@ -126,12 +122,12 @@ class PostgresScenarioIT {
                 () ->
                     cluster.rows.stream()
                         .allMatch(row -> cluster.protocol.findEntry(row).isPresent()));
-            server.runSql("BEGIN; REVOKE SELECT ON product FROM shop;" + CONFIRMED_COMMIT_SQL);
+            server.runSql("SELECT fencecache.trust_catalog(); REVOKE SELECT ON product FROM shop");
             try {
               commitUpdate(hotRow, "v1");
               assertLoadIsBoundedDuringErrors(hotRow);
             } finally {
-              server.runSql("BEGIN; GRANT SELECT ON product TO shop;" + CONFIRMED_COMMIT_SQL);
+              server.runSql("GRANT SELECT ON product TO shop");
             }
           });
 

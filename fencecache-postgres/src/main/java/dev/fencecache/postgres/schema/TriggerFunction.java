@@ -32,6 +32,11 @@ final class TriggerFunction {
   private static final String HAS_BULK_WRITE =
       "pg_catalog.texteq(pg_catalog.current_setting('fencecache.has_bulk_write', true), 'on')";
 
+  private static final String WRITTEN_TABLES =
+      Stream.of("outbox", "key_lock", "listing_change", "bulk_write", "renumbered_write")
+          .map(name -> "'fencecache." + name + "'")
+          .collect(Collectors.joining(", "));
+
   /** The errors of an expression whose plan no longer fits the table. */
   private static final String PLAN_ERRORS =
       "syntax_error_or_access_rule_violation OR invalid_schema_name OR internal_error";
@@ -144,11 +149,11 @@ final class TriggerFunction {
           PERFORM fencecache.record_renumbered_write(%1$s);
         END IF;
       %4$s%5$s\
-        RETURN NULL;
+        %14$s;
       END
       """
         .formatted(
-            Scripts.quoteArray(uses.stream().map(use -> use.definition.keyPrefix()).toList()),
+            quotePrefixes(),
             uses.stream()
                 .map(use -> createKeyPair(use, "OLD", "NEW"))
                 .collect(Collectors.joining(",\n      ")),
@@ -162,7 +167,20 @@ final class TriggerFunction {
             createConfirmationTest(),
             HAS_BULK_WRITE,
             PLAN_ERRORS,
-            createTableTest("matched_id"));
+            createTableTest("matched_id"),
+            createReturnStatement());
+  }
+
+  private String quotePrefixes() {
+    return Scripts.quoteArray(uses.stream().map(use -> use.definition.keyPrefix()).toList());
+  }
+
+  /** Follows the inserts, which have waited for a new object's lock. It is planned as NULL. */
+  private String createReturnStatement() {
+    return """
+      RETURN CASE WHEN fencecache.has_foreign_objects(%2$s)
+                    THEN fencecache.record_unverified_write(%1$s, %2$s) END"""
+        .formatted(quotePrefixes(), WRITTEN_TABLES);
   }
 
   /**
@@ -188,14 +206,15 @@ final class TriggerFunction {
         END;
         IF %s THEN
           %s;
-          RETURN NULL;
+          %s;
         END IF;
       """
         .formatted(
             createKey(use, "NEW", condition),
             PLAN_ERRORS,
             createLengthTest("written_key"),
-            INSERT_WRITE.formatted("written_key", false));
+            INSERT_WRITE.formatted("written_key", false),
+            createReturnStatement());
   }
 
   /** The cluster's own rows need no confirmation. */

@@ -195,7 +195,8 @@ BEGIN
                   ELSE format('the storage of %s (TRUNCATE, a rewrite or a partition)#%s:%s:%s',
                               subject, c.oid, c.relfilenode, CASE WHEN c.relispartition THEN
                                 (SELECT i.xmin FROM pg_inherits i WHERE i.inhrelid = c.oid) END) END)
-                 || array_agg(format('the pg_class row of %s#%s:%s', subject, c.oid, c.xmin))
+                 || array_agg(format('the pg_class row of %s (see fencecache.trust_catalog)#%s:%s',
+                                     subject, c.oid, c.xmin))
                       FILTER (WHERE c.relkind = 'r')
                  || array_agg(coalesce(
              (SELECT format('the trigger of %s#%s:%s', subject, c.oid, t.xmin) FROM pg_trigger t
@@ -269,14 +270,11 @@ EXCEPTION WHEN lock_not_available THEN
   RETURN false;
 END $$;
 
--- States that no program has turned relhastriggers off for the table or a partition. A migration calls
--- it after its last statement, so that its update of pg_class alone invalidates nothing.
-CREATE OR REPLACE FUNCTION fencecache.confirm_migration(table_id regclass) RETURNS void
+-- Records the operator's statement that no program updates pg_class directly. A new version of a table's row
+-- there then invalidates nothing by itself.
+CREATE OR REPLACE FUNCTION fencecache.trust_catalog(is_trusted boolean = true) RETURNS void
 LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-  DELETE FROM fencecache.confirmed_class WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = class_id);
-  INSERT INTO fencecache.confirmed_class
-  SELECT oid, xmin FROM pg_class WHERE oid = ANY (table_id::oid || ARRAY(SELECT relid::oid FROM pg_partition_tree(table_id)))
-  ON CONFLICT (class_id) DO UPDATE SET row_version = excluded.row_version;
+  UPDATE fencecache.installation SET is_catalog_trusted = is_trusted WHERE true
 $$;
 
 -- Returns the table or partition that a fact about its storage, trigger or pg_class row concerns.
@@ -291,8 +289,7 @@ RETURNS SETOF text LANGUAGE sql STABLE AS $$
   SELECT fact FROM (SELECT unnest(new_facts) EXCEPT SELECT unnest(old_facts)) added (fact)
    WHERE fact ~ '^the (trigger|pg_class row) '
      AND fencecache.parse_table_id(fact) IN (SELECT fencecache.parse_table_id(unnest(old_facts)))
-     AND NOT (starts_with(fact, 'the pg_class row ') AND split_part(fact, '#', -1) IN (
-               SELECT concat(class_id, ':', row_version) FROM fencecache.confirmed_class))
+     AND NOT (starts_with(fact, 'the pg_class row ') AND (SELECT is_catalog_trusted FROM fencecache.installation))
 $$;
 
 -- Returns the differences that can have changed a value, or NULL. A new enum label is in no cached

@@ -3,8 +3,8 @@
 -- The virtual ids of open transactions that can have written without the trigger. See track_open_writers.
 ALTER TABLE fencecache.cached_table ADD unrecorded_writers text[] NOT NULL DEFAULT '{}';
 
--- The versions of pg_class rows that confirm_migration has accepted.
-CREATE TABLE fencecache.confirmed_class (class_id oid PRIMARY KEY, row_version xid NOT NULL);
+-- See trust_catalog.
+ALTER TABLE fencecache.installation ADD is_catalog_trusted boolean NOT NULL DEFAULT false;
 
 -- See digest.sql.
 CREATE TABLE fencecache.catalog_digest (

@@ -45,6 +45,37 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
      AND indexrelid::regclass::text !~ '^fencecache[.](outbox_view_keys|(bulk|renumbered)_write_pkey)'
 $$;
 
+CREATE OR REPLACE FUNCTION fencecache.describe_foreign_objects(table_ids oid[]) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (SELECT pg_catalog.string_agg(description, ', ') FROM fencecache.list_foreign_objects(table_ids) description);
+END $$;
+
+-- An object that is dropped before the next round leaves no trace, so each writer checks the tables into which
+-- it has inserted. This is declared IMMUTABLE so that it runs when a trigger is planned, and the regclass
+-- constants make a new object invalidate that plan. The volatile call takes a new snapshot.
+CREATE OR REPLACE FUNCTION fencecache.has_foreign_objects(VARIADIC table_ids regclass[]) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN fencecache.describe_foreign_objects(table_ids::oid[]) IS NOT NULL;
+END $$;
+
+-- Invalidates the prefixes if a foreign object can have discarded or changed this write's rows. Returns NULL.
+CREATE OR REPLACE FUNCTION fencecache.record_unverified_write(prefixes text[], VARIADIC table_ids regclass[])
+RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  foreign_objects CONSTANT text := fencecache.describe_foreign_objects(table_ids::oid[]);
+BEGIN
+  IF foreign_objects IS NOT NULL THEN
+    -- A statement that a rule has rewritten to nothing depends on no table, so its plan would outlive the rule.
+    DISCARD PLANS;
+    PERFORM fencecache.record_bulk_write(prefixes);
+    IF NOT fencecache.has_bulk_write(prefixes) THEN
+      RAISE 'objects=[%] keep fencecache from recording this write; remove them', foreign_objects;
+    END IF;
+  END IF;
+  RETURN NULL;
+END $$;
+
 -- Returns what recording depends on. A definition survives a dump; row_version also shows a change
 -- that was undone. relhasrules stays set after a rule is dropped.
 CREATE OR REPLACE FUNCTION fencecache.list_schema_objects(function_names name[])

@@ -84,10 +84,16 @@ BEGIN
     HINT = 'If this error prevents a login, connect as the schema''s owner with PGOPTIONS=''-c fencecache.is_confirming=on''.';
 END $$;
 
+-- In an API commit, this also notes that a round has seen all earlier changes; see require_recorded_changes.
 CREATE OR REPLACE FUNCTION fencecache.check_truncate() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM fencecache.require_confirmation();
+  IF current_setting('fencecache.offset_sum', true) <> '' THEN
+    PERFORM set_config('fencecache.truncated_prefixes', (fencecache.list_truncated_prefixes() || key_prefix)::text, true)
+       FROM fencecache.cached_table t
+      WHERE CASE WHEN (schema_name, table_name) = (TG_TABLE_SCHEMA, TG_TABLE_NAME) THEN fencecache.is_tracked(t) END;
+  END IF;
   RETURN NULL;
 END $$;
 

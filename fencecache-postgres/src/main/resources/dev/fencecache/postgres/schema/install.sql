@@ -129,8 +129,7 @@ CREATE OR REPLACE FUNCTION fencecache.register_objects() RETURNS void LANGUAGE p
 DECLARE
   own_pattern CONSTANT text := 'OWN_IDENTITY_PATTERN';
   owner_name CONSTANT name := (SELECT pg_get_userbyid(nspowner) FROM pg_namespace WHERE nspname = 'fencecache');
-  foreign_objects CONSTANT text := (
-    SELECT string_agg(description, ', ') FROM fencecache.list_foreign_objects(fencecache.list_guarded_tables()) description);
+  foreign_objects CONSTANT text := fencecache.describe_foreign_objects(fencecache.list_guarded_tables());
   statement text;
 BEGIN
   IF foreign_objects IS NOT NULL THEN

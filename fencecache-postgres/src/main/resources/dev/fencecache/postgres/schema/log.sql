@@ -132,7 +132,8 @@ BEGIN
     appended.position := appended.position + cardinality(appended.changed_prefixes[2:]);
   END IF;
   appended.next_write_number := nextval('fencecache.write_number');
-  INSERT INTO fencecache.batch VALUES (appended.*);
+  -- If another program's rule or trigger discards the batch, no probe may succeed.
+  INSERT INTO fencecache.batch VALUES (appended.*) RETURNING * INTO STRICT appended;
   RETURN appended;
 END $$;
 

@@ -40,6 +40,23 @@ BEGIN
      WHERE decided.outcome IS NOT NULL;
 END $$;
 
+CREATE OR REPLACE FUNCTION fencecache.list_truncated_prefixes() RETURNS text[] LANGUAGE sql STABLE AS $$
+  SELECT nullif(current_setting('fencecache.truncated_prefixes', true), '')::text[]
+$$;
+
+-- Aborts the transaction unless the table's edit numbers and floor cover all other transactions' changes. One
+-- without outbox rows raises the floor only in the next round, and this transaction's own change to the catalog
+-- would hide it. Only a TRUNCATE of the whole table has a trigger that looks between its lock and its change.
+CREATE OR REPLACE FUNCTION fencecache.require_recorded_changes(cached fencecache.cached_table, is_tracked boolean)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF (is_tracked OR cached.key_prefix = ANY (fencecache.list_truncated_prefixes())) IS NOT TRUE THEN
+    RAISE serialization_failure USING MESSAGE = format(
+      'table=%I was altered or its trigger is not enabled; run "fencecache postgres check". A trigger of a write'
+      ' with a permit can truncate a whole cached table, but cannot alter it or its partitions', cached.table_name);
+  END IF;
+END $$;
+
 -- Whether a trigger or cascade under a permit has written a row that has a later edit. It runs after the
 -- last trigger, when those rows' keys are locked. In a group, another transaction can have made that edit.
 CREATE OR REPLACE FUNCTION fencecache.has_superseded_indirect_write(writes fencecache.api_write[])
@@ -48,7 +65,7 @@ DECLARE
   written record;
 BEGIN
   FOR written IN
-    SELECT t.table_name, fencecache.is_tracked(t) AS is_tracked, t.key_prefix,
+    SELECT t AS cached, fencecache.is_tracked(t) AS is_tracked,
            has_later_edit OR min_number <= t.permit_floor AS is_superseded
       FROM (SELECT (SELECT max(key_prefix) FROM fencecache.cached_table WHERE key_prefix <= own.key),
                    min(own.permit_number),
@@ -62,11 +79,8 @@ BEGIN
   LOOP
     IF written.is_superseded THEN
       RETURN true;
-    -- A change without outbox rows raises the floor only in the next round.
-    ELSIF NOT written.is_tracked AND written.key_prefix NOT IN (SELECT fencecache.list_unrecorded_prefixes()) THEN
-      RAISE serialization_failure USING MESSAGE = format(
-        'table=%I was altered or its trigger is not enabled; run "fencecache postgres check"', written.table_name);
     END IF;
+    PERFORM fencecache.require_recorded_changes(written.cached, written.is_tracked);
   END LOOP;
   RETURN false;
 END $$;
@@ -87,8 +101,10 @@ BEGIN
       RAISE serialization_failure USING MESSAGE = format(
         'a write with a permit can truncate or alter table=%I only at isolation=read committed', cached.table_name);
     END IF;
+    -- The floor is read after the check, since a round can run in between.
+    PERFORM fencecache.require_recorded_changes(cached, fencecache.is_tracked(cached));
     end_key := cached.key_prefix || repeat(E'\U0010FFFF', 256);
-    IF own_number <= cached.permit_floor
+    IF own_number <= (SELECT permit_floor FROM fencecache.cached_table WHERE key_prefix = cached.key_prefix)
        OR EXISTS (SELECT FROM fencecache.outbox WHERE key BETWEEN cached.key_prefix AND end_key
                      AND coalesce(permit_number, write_number) > own_number AND transaction_id <> pg_current_xact_id()
                   UNION ALL

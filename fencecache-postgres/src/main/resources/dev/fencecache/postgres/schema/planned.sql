@@ -8,9 +8,10 @@ LANGUAGE sql STABLE AS $$
   SELECT sum(hashint8extended(xid_hash, 0)) + current_setting('array_nulls')::boolean::integer
     FROM (SELECT hash_record_extended(ROW(attnum, xmin), 0) FROM pg_attribute WHERE attrelid = table_id AND attnum > 0
           UNION ALL
-          -- A statement names its types, and another type can take the name of one that is not built in.
-          SELECT (SELECT hash_record_extended(ROW(t.oid, typname, typnamespace::regnamespace::text), 0)
-                    FROM pg_type t WHERE t.oid = atttypid)
+          -- map_field names these types, and another can take the name of one that is not built in. The
+          -- statement finds all other nested types by their OIDs when it runs.
+          SELECT hash_record_extended(ROW(attnum, format_type(atttypid, -1),
+                                          format_type(fencecache.get_base_type(atttypid, false), -1)), 0)
             FROM pg_attribute WHERE attrelid = table_id AND attnum > 0 AND atttypid >= 10000::oid
           UNION ALL
           SELECT hash_record_extended(ROW(oid, xmin), 0) FROM pg_trigger WHERE tgrelid = table_id
@@ -111,22 +112,6 @@ BEGIN
   PERFORM set_config('fencecache.planned_result', 'pending', true), fencecache.apply_role_settings();
 END $$;
 
--- Whether the row is absent after a delete, or has the written bytes in its value column.
-CREATE OR REPLACE FUNCTION fencecache.has_written_value(w fencecache.api_write) RETURNS boolean
-LANGUAGE plpgsql AS $$
-DECLARE
-  cached fencecache.cached_table;
-  has_row boolean;
-BEGIN
-  SELECT * INTO cached FROM fencecache.cached_table WHERE key_prefix = w.key_prefix;
-  EXECUTE format(
-    'SELECT EXISTS (SELECT FROM %I.%I t, (SELECT $1) w (primary_key) WHERE %s AND %s)',
-    cached.schema_name, cached.table_name, fencecache.match_key(cached),
-    CASE WHEN w.value IS NULL THEN 'true' ELSE format('pg_catalog.byteaeq(t.%I, $2)', cached.value_column) END)
-    INTO has_row USING w.primary_key, w.value;
-  RETURN has_row = (w.value IS NOT NULL);
-END $$;
-
 -- Records the outcome of a write that the statement of plan_write has applied, and returns it as
 -- CommitStatement.java reads it. Returns no row if the transaction has changed nothing. It has the
 -- checks of list_late_transactions, list_refused_permits and require_current_tables in one query, because
@@ -178,7 +163,7 @@ BEGIN
   is_exact := current_setting('fencecache.planned_result') = 'exact' AND own.write_count = 1;
   -- The one recorded write can be a trigger's, if the statement itself changed nothing.
   IF is_exact AND plan.runs_user_code THEN
-    is_exact := fencecache.has_written_value(w);
+    is_exact := fencecache.list_inexact_transactions(ARRAY[w], true) = '{}';
   END IF;
   PERFORM fencecache.pin_version_offsets(ARRAY[w.key_prefix]);
 
