@@ -6,37 +6,30 @@ CREATE OR REPLACE FUNCTION fencecache.summarize_page(
 LANGUAGE plpgsql SET enable_tidscan = on SET enable_hashjoin = off SET enable_mergejoin = off SET work_mem = '16MB' AS $$
 DECLARE
   prefixes CONSTANT text[] := ARRAY(SELECT key_prefix FROM fencecache.cached_table ORDER BY 1);
-  row_ids tid[];
-  is_complete boolean;
+  row_ids CONSTANT tid[] := ARRAY(SELECT row_id FROM fencecache.list_writes(
+    from_snapshot, to_snapshot, last_write[1]::xid8, last_write[2]::bigint, page_size));
 BEGIN
-  SELECT array_agg(row_id), count(*), ARRAY[max(transaction_id)::text, (array_agg(write_id))[count(*)]::text]
-    INTO row_ids, row_count, last_write
-    FROM fencecache.list_writes(from_snapshot, to_snapshot, last_write[1]::xid8, last_write[2]::bigint, page_size);
-  WITH deleted AS (DELETE FROM fencecache.outbox WHERE ctid = ANY (row_ids) RETURNING *),
-  summed AS MATERIALIZED (
-    SELECT key, min(s.ctid) AS summary_id, max(d.write_number) AS write_number, count(*) AS write_count,
-           max(CASE WHEN is_view THEN 0 ELSE coalesce(permit_number, d.write_number) END) AS edit_number,
-           max(CASE WHEN is_view OR row_count = page_size THEN 0 ELSE d.write_number END) AS folded_number
-      FROM (SELECT * FROM deleted ORDER BY key) d
-      LEFT JOIN LATERAL (SELECT ctid, folded_number FROM fencecache.write_summary WHERE key = d.key LIMIT 1) s ON true
-     WHERE d.write_number >= coalesce(s.folded_number, 0)
-       -- No prefix starts with another.
-       AND starts_with(key, prefixes[width_bucket(key, prefixes)])
-     GROUP BY key),
-  updated AS (
-    UPDATE fencecache.write_summary s
-       SET write_number = greatest(s.write_number, summed.write_number),
-           write_count = s.write_count + summed.write_count,
-           edit_number = greatest(s.edit_number, summed.edit_number),
-           folded_number = greatest(s.folded_number, summed.folded_number), absent_since = NULL
-      FROM summed WHERE s.ctid = summary_id RETURNING true),
-  inserted AS (
-    INSERT INTO fencecache.write_summary (write_number, write_count, edit_number, folded_number, key)
-    SELECT write_number, write_count, edit_number, folded_number, key FROM summed WHERE summary_id IS NULL)
-  SELECT count(summary_id) = (SELECT count(*) FROM updated) INTO is_complete FROM summed;
-  IF NOT is_complete THEN
-    RAISE serialization_failure USING MESSAGE = 'another transaction has changed a row of write_summary';
-  END IF;
+  row_count := cardinality(row_ids);
+  last_write := (SELECT ARRAY[transaction_id::text, write_id::text] FROM fencecache.outbox WHERE ctid = row_ids[row_count]);
+  WITH deleted AS (
+    DELETE FROM fencecache.outbox WHERE ctid = ANY (row_ids)
+    RETURNING key, write_number, CASE WHEN NOT is_view THEN coalesce(permit_number, write_number) END AS edit_number)
+  MERGE INTO fencecache.write_summary s
+  USING (SELECT key, max(write_number), max(edit_number), array_agg(write_number)
+           FROM (SELECT * FROM deleted ORDER BY key) sorted GROUP BY key) d (key, write_number, edit_number, numbers)
+     ON s.key = d.key
+   WHEN MATCHED AND d.write_number >= s.folded_number THEN UPDATE
+    SET write_number = greatest(s.write_number, d.write_number), edit_number = greatest(s.edit_number, d.edit_number),
+        write_count = s.write_count + CASE WHEN s.folded_number <= ALL (numbers) THEN cardinality(numbers)
+                        ELSE (SELECT count(*) FROM unnest(numbers) number WHERE number >= s.folded_number) END,
+        folded_number = CASE WHEN d.edit_number IS NULL OR row_count = page_size THEN s.folded_number
+                             ELSE d.write_number END,
+        absent_since = NULL
+   -- No prefix starts with another.
+   WHEN NOT MATCHED AND starts_with(d.key, prefixes[width_bucket(d.key, prefixes)]) THEN
+   INSERT (write_number, write_count, edit_number, folded_number, key)
+   VALUES (d.write_number, cardinality(numbers), coalesce(d.edit_number, 0),
+           CASE WHEN d.edit_number IS NULL OR row_count = page_size THEN 0 ELSE d.write_number END, d.key);
 END $$;
 
 -- Every transaction that adds writes to write_summary holds this lock.
