@@ -60,19 +60,25 @@ BEGIN
             FROM fencecache.summarize_writes(written_key));
 END $$;
 
--- Returns, in order, the version that each key of a table will have once the calling transaction,
+-- Returns, in order, the version that each key of one table will have once the calling transaction,
 -- which has written it at READ COMMITTED, commits. There is no row between a crash or promotion and
 -- the new history's start.
 CREATE OR REPLACE FUNCTION fencecache.find_write_version(VARIADIC written_keys text[])
 RETURNS TABLE (history_id bigint, version bigint) LANGUAGE plpgsql STABLE
 SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off
 SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  t record;
 BEGIN
-  RETURN QUERY
-    SELECT marker.history_id, fencecache.compute_version(t, s.write_number) + s.write_count
-      FROM fencecache.crash_marker marker, unnest(written_keys) WITH ORDINALITY written (key, index),
-           fencecache.cached_table t, fencecache.summarize_writes(written.key) s
-     WHERE starts_with(written.key, t.key_prefix) ORDER BY written.index;
+  SELECT (TABLE fencecache.crash_marker LIMIT 1) AS history_id, version_offset, fork_numbers, fork_offsets INTO t
+    FROM fencecache.cached_table WHERE starts_with(written_keys[1], key_prefix);
+  IF t.history_id IS NOT NULL THEN
+    RETURN QUERY
+      SELECT t.history_id,
+             (SELECT fencecache.compute_version(t.version_offset, t.fork_numbers, t.fork_offsets, write_number)
+                     + write_count FROM fencecache.summarize_writes(written_key))
+        FROM unnest(written_keys) written_key;
+  END IF;
 END $$;
 
 CREATE OR REPLACE FUNCTION fencecache.get_clock_version() RETURNS bigint LANGUAGE sql AS $$
