@@ -192,7 +192,9 @@ class InstallerIT extends PostgresFixture {
         waiterQuery + " AND mode ^@ 'ShareRow' AND clock_timestamp() - waitstart > '400 ms'";
     while (!insert.isDone() && writers.size() > 1) {
       TestOrigin.waitUntil(() -> insert.isDone() || queryLong(observer, longWaiterQuery) > 0);
-      writers.remove().close();
+      // A rollback returns after the lock is free. After a close, the same wait could be seen
+      // again.
+      writers.remove().rollback();
     }
     boolean isInserted = insert.isDone();
     for (Connection writer : writers) {
