@@ -100,7 +100,7 @@ spec:
                   items:
                     {{- $files := list "ca.pem" "signing.secret" (printf "%s.tls.pem" .id) (printf "%s.tls.key" .id) }}
                     {{- range list "admin" "commit" "monitoring" "node" "read" }}
-                    {{- $files = append $files (printf "%s.credential" .) }}
+                    {{- $files = concat $files (list (printf "%s.credential" .) (printf "%s.credential.next" .) (printf "%s.credential.previous" .)) }}
                     {{- end }}
                     {{- range $config.members }}
                     {{- if has .role (list "primary_group" "replica") }}

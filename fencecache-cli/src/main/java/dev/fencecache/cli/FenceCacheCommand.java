@@ -3,12 +3,14 @@ package dev.fencecache.cli;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.fencecache.cli.canary.CanaryCommand;
 import dev.fencecache.cli.cluster.ConfigCommand;
+import dev.fencecache.cli.cluster.CredentialCommand;
 import dev.fencecache.cli.cluster.DownCommand;
 import dev.fencecache.cli.cluster.GatewayCommand;
 import dev.fencecache.cli.cluster.InitCommand;
 import dev.fencecache.cli.cluster.MemberCommand;
 import dev.fencecache.cli.cluster.NodeCommand;
 import dev.fencecache.cli.cluster.RestartCommand;
+import dev.fencecache.cli.cluster.StandaloneCommand;
 import dev.fencecache.cli.cluster.StartCommand;
 import dev.fencecache.cli.cluster.StatusCommand;
 import dev.fencecache.cli.cluster.StopCommand;
@@ -56,6 +58,7 @@ import picocli.CommandLine.Command;
       StartCommand.class,
       StopCommand.class,
       RestartCommand.class,
+      StandaloneCommand.class,
       NodeCommand.class,
       GatewayCommand.class,
       GetCommand.class,
@@ -66,6 +69,7 @@ import picocli.CommandLine.Command;
       RestoreCommand.class,
       InitCommand.class,
       ConfigCommand.class,
+      CredentialCommand.class,
       MemberCommand.class,
       PostgresCommand.class,
       GenerateCommand.class,

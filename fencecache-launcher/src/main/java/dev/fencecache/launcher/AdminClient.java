@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.launcher.config.CredentialIds;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.PemFiles;
@@ -100,6 +101,22 @@ public final class AdminClient implements AutoCloseable {
         .thenApply(body -> new String(body, UTF_8).strip())
         .exceptionally(error -> "")
         .join();
+  }
+
+  /** Returns by node id the credentials of each member that answers. */
+  public Map<String, CredentialIds> fetchCredentialIds(List<MemberConfig> members) {
+    var requests = new LinkedHashMap<String, CompletableFuture<Optional<CredentialIds>>>();
+    for (MemberConfig member : members) {
+      requests.put(
+          member.id(),
+          sendRequest(createRequest(member, "/credential-ids", monitoringCredential))
+              .thenApply(body -> Optional.of(Json.parseKnownKeys(body, CredentialIds.class)))
+              .exceptionally(error -> Optional.empty()));
+    }
+    var idsByNode = new LinkedHashMap<String, CredentialIds>();
+    requests.forEach(
+        (nodeId, request) -> request.join().ifPresent(ids -> idsByNode.put(nodeId, ids)));
+    return idsByNode;
   }
 
   /** Returns the combined key statistics of those members that answer. */

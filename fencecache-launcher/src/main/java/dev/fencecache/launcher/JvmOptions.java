@@ -55,6 +55,22 @@ public final class JvmOptions {
     return options;
   }
 
+  /** Returns the options of one process for all members, which favor little memory. */
+  public static List<String> createForStandalone(ClusterConfig config) {
+    var options = new ArrayList<>(COMMON);
+    options.addAll(FAST_COMPILATION_OPTIONS);
+    options.addAll(
+        List.of(
+            "-XX:+UseSerialGC",
+            "-Xms48m",
+            "-Xmn16m",
+            "-XX:MaxTenuringThreshold=1",
+            "-XX:ActiveProcessorCount=" + Math.min(2, Runtime.getRuntime().availableProcessors()),
+            "-XX:TrimNativeHeapInterval=5000",
+            "-Xmx" + config.gateway().computeHeapBytes()));
+    return options;
+  }
+
   public static List<String> create(ClusterConfig config, Role role) {
     var options =
         new ArrayList<>(role == Role.GATEWAY ? createForGateway(config.gateway()) : COMMON);

@@ -214,7 +214,11 @@ public final class LocalCluster implements AutoCloseable {
   public static boolean isInUse(ClusterDirectory directory) {
     String[] nodeIds = directory.getNodesDirectory().toFile().list();
     return (nodeIds != null && Stream.of(nodeIds).anyMatch(directory::hasNodeFiles))
-        || RunningNode.listAll().stream().anyMatch(node -> node.belongsTo(directory));
+        || hasRunningNodes(directory);
+  }
+
+  public static boolean hasRunningNodes(ClusterDirectory directory) {
+    return RunningNode.listAll().stream().anyMatch(node -> node.belongsTo(directory));
   }
 
   /** Returns whether nodes still run whose configuration file in the directory was deleted. */

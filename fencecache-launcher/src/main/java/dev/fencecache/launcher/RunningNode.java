@@ -1,6 +1,7 @@
 package dev.fencecache.launcher;
 
 import dev.fencecache.launcher.node.NodeMain;
+import dev.fencecache.launcher.node.StandaloneMain;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,6 +9,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A node process on this machine, as its command line identifies it. A recorded pid would miss the
@@ -22,6 +24,9 @@ record RunningNode(
     String configFile,
     String nodeId,
     String nodeDirectory) {
+  private static final Set<String> MAIN_CLASS_NAMES =
+      Set.of(NodeMain.class.getName(), StandaloneMain.class.getName());
+
   /** Returns every node process, the oldest first. */
   static List<RunningNode> listAll() {
     return ProcessHandle.allProcesses()
@@ -36,7 +41,7 @@ record RunningNode(
     String[] arguments = info.arguments().orElse(new String[0]);
     int count = arguments.length;
     // The main class precedes the three of NodeMain.createArguments.
-    return count >= 4 && NodeMain.class.getName().equals(arguments[count - 4])
+    return count >= 4 && MAIN_CLASS_NAMES.contains(arguments[count - 4])
         ? Optional.of(
             new RunningNode(
                 handle,

@@ -26,12 +26,12 @@ public final class AccessPolicy {
 
   /** Returns a policy that also grants {@code permissions} to holders of {@code credential}. */
   public AccessPolicy withGrant(String credential, Permission... permissions) {
-    return withGrant(CredentialDigest.computeDigest(credential), permissions);
+    return withGrants(List.of(CredentialDigest.computeDigest(credential)), permissions);
   }
 
-  public AccessPolicy withGrant(CredentialDigest digest, Permission... permissions) {
+  public AccessPolicy withGrants(List<CredentialDigest> digests, Permission... permissions) {
     var extended = new ArrayList<>(grants);
-    extended.add(new Grant(digest, Set.of(permissions)));
+    digests.forEach(digest -> extended.add(new Grant(digest, Set.of(permissions))));
     return new AccessPolicy(extended);
   }
 

@@ -19,7 +19,6 @@ final class ConnectionGuide {
   static void printGuide(LocalCluster cluster, Console console) {
     Deployment deployment = cluster.getDeployment();
     ClusterConfig config = cluster.getConfig();
-    console.printLine("The cluster is serving with %d nodes.", config.members().size());
     var rows = new ArrayList<List<String>>();
     rows.add(List.of("  Data directory", cluster.getDirectory().root().toString()));
     rows.add(List.of("  Client seeds", String.join(",", deployment.listSeeds())));

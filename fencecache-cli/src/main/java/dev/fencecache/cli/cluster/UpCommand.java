@@ -83,6 +83,7 @@ public final class UpCommand implements Runnable {
     boolean wasUnused = !existing && !LocalCluster.isInUse(directory);
     try (LocalCluster cluster = prepareCluster(directory)) {
       startAll(cluster, timeout);
+      console.printLine("The cluster is serving with %d nodes.", cluster.getNodeIds().size());
       ConnectionGuide.printGuide(cluster, console);
     } catch (RuntimeException e) {
       // A new cluster that never served must not make the next attempt's options an error.

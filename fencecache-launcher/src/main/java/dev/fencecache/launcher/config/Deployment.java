@@ -4,6 +4,7 @@ import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.Session;
 import dev.fencecache.client.internal.ClientInternals;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.runtime.CredentialDigest;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.server.admin.AdminAuthorizer;
 import dev.fencecache.server.admin.AdminServer;
@@ -58,10 +59,15 @@ public record Deployment(Path configFile, ClusterConfig config, Secrets secrets)
   public Deployment updateConfig(ClusterConfig newConfig) {
     var updated = new Deployment(configFile, newConfig, secrets);
     ConfigFile.write(configFile, newConfig);
-    if (Files.isDirectory(HostBundle.getBundlesDirectory(this))) {
-      HostBundle.writeAll(updated);
-    }
+    updated.writeHostBundles();
     return updated;
+  }
+
+  /** Updates the hosts' bundles, if this directory has any. */
+  public void writeHostBundles() {
+    if (Files.isDirectory(HostBundle.getBundlesDirectory(this))) {
+      HostBundle.writeAll(this);
+    }
   }
 
   /** Throws {@link IllegalArgumentException} if {@link #writeMemberFiles} would lack a secret. */
@@ -134,15 +140,10 @@ public record Deployment(Path configFile, ClusterConfig config, Secrets secrets)
   private AccessPolicy createAccessPolicy() {
     AccessPolicy policy =
         AccessPolicy.NONE
-            .withGrant(secrets.readCredential(Permission.READ), Permission.READ)
-            .withGrant(
-                secrets.readCredential(Permission.COMMIT), Permission.READ, Permission.COMMIT)
-            .withGrant(
-                secrets.readCredential(Permission.NODE),
-                Permission.READ,
-                Permission.COMMIT,
-                Permission.NODE)
-            .withGrant(secrets.readAdminDigest(), Permission.values());
+            .withGrants(readDigests("read"), Permission.READ)
+            .withGrants(readDigests("commit"), Permission.READ, Permission.COMMIT)
+            .withGrants(readDigests("node"), Permission.READ, Permission.COMMIT, Permission.NODE)
+            .withGrants(readDigests("admin"), Permission.values());
     return config.authentication()
         ? policy
         : policy.withGrant(AccessPolicy.ANONYMOUS, Permission.READ, Permission.COMMIT);
@@ -150,7 +151,11 @@ public record Deployment(Path configFile, ClusterConfig config, Secrets secrets)
 
   public AdminAuthorizer createAdminAuthorizer() {
     return new AdminAuthorizer(
-        config.authentication(), secrets.readMonitoringCredential(), secrets.readAdminDigest());
+        config.authentication(), readDigests("monitoring"), readDigests("admin"));
+  }
+
+  private List<CredentialDigest> readDigests(String credentialName) {
+    return new CredentialRotation(secrets, credentialName).readAcceptedDigests();
   }
 
   /** Serves {@code routes} on {@code port} with the member's address and certificate. */

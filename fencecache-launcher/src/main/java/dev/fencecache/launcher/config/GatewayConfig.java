@@ -77,6 +77,16 @@ public record GatewayConfig(
         modes, maxConnectionCount, bufferMemory, nearCacheMemory, sharedSession, threads);
   }
 
+  public GatewayConfig withMemory(ByteSize newBufferMemory, ByteSize newNearCacheMemory) {
+    return new GatewayConfig(
+        redisWriteModes,
+        maxConnectionCount,
+        newBufferMemory,
+        newNearCacheMemory,
+        sharedSession,
+        threads);
+  }
+
   /** Returns these settings for a gateway that serves its own host. */
   public GatewayConfig forHost(ByteSize hostNearCacheMemory) {
     return new GatewayConfig(

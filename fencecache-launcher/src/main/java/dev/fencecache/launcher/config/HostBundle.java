@@ -11,8 +11,8 @@ import java.util.regex.Pattern;
 
 /** Writes for a host the configuration file and only those secrets that its nodes need. */
 public final class HostBundle {
-  private static final Pattern NODE_FILE_NAME =
-      Pattern.compile(".+\\.tls\\.(key|pem)|postgres\\..+\\.url");
+  private static final Pattern GENERATED_FILE_NAME =
+      Pattern.compile(".+\\.tls\\.(key|pem)|postgres\\..+\\.url|.+\\.credential\\.(next|previous)");
 
   private HostBundle() {}
 
@@ -58,7 +58,7 @@ public final class HostBundle {
     for (Path file : bundle.listFiles()) {
       String name = file.getFileName().toString();
       boolean isCopy =
-          deployment.secrets().hasSecret(name) || NODE_FILE_NAME.matcher(name).matches();
+          deployment.secrets().hasSecret(name) || GENERATED_FILE_NAME.matcher(name).matches();
       if (isCopy && !neededNames.contains(name)) {
         FileOperations.deleteRecursively(file);
       }

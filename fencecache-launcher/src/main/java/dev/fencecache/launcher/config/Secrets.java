@@ -31,14 +31,22 @@ public record Secrets(Path directory) {
 
   /** Generates the signing secret and each credential, keeping those that exist. */
   public void generateMissing() {
-    var random = new SecureRandom();
     for (String name : listSharedNames()) {
       if (!Files.exists(directory.resolve(name))) {
-        byte[] secret = new byte[Signer.SECRET_BYTES];
-        random.nextBytes(secret);
-        writeSecret(name, HexFormat.of().formatHex(secret));
+        generateSecret(name);
       }
     }
+  }
+
+  void generateSecret(String name) {
+    byte[] secret = new byte[Signer.SECRET_BYTES];
+    new SecureRandom().nextBytes(secret);
+    writeSecret(name, HexFormat.of().formatHex(secret));
+  }
+
+  /** Throws {@link IllegalArgumentException} if this is only a host's copy of the secrets. */
+  void requireOriginals() {
+    var _ = readCredential(Permission.ADMIN);
   }
 
   /** Returns the names of the signing secret and the credentials. */
@@ -86,8 +94,8 @@ public record Secrets(Path directory) {
     return credential;
   }
 
-  CredentialDigest readAdminDigest() {
-    String text = readSecret(ADMIN_CREDENTIAL);
+  CredentialDigest readDigest(String name) {
+    String text = readSecret(name);
     return text.startsWith(DIGEST_PREFIX)
         ? CredentialDigest.parseHex(text.substring(DIGEST_PREFIX.length()))
         : CredentialDigest.computeDigest(text);
@@ -159,6 +167,10 @@ public record Secrets(Path directory) {
   /** Returns the names of the files that {@code member} reads. Its host gets no other. */
   List<String> listNeededNames(ClusterConfig config, MemberConfig member) {
     var names = new ArrayList<>(listSharedNames());
+    CredentialRotation.NAMES.stream()
+        .flatMap(name -> new CredentialRotation(this, name).listExtraNames().stream())
+        .filter(this::hasSecret)
+        .forEach(names::add);
     Stream.of(
             getAuthorityCertificateFile(), getCertificateFile(member.id()), getKeyFile(member.id()))
         .forEach(file -> names.add(file.getFileName().toString()));
@@ -174,8 +186,8 @@ public record Secrets(Path directory) {
 
   /** Copies a secret into a host's {@code bundle}. No node presents the admin credential. */
   void exportSecret(String name, Secrets bundle) {
-    if (name.equals(ADMIN_CREDENTIAL)) {
-      bundle.writeSecret(name, DIGEST_PREFIX + readAdminDigest().formatHex());
+    if (name.startsWith(ADMIN_CREDENTIAL)) {
+      bundle.writeSecret(name, DIGEST_PREFIX + readDigest(name).formatHex());
     } else {
       bundle.importFile(directory.resolve(name));
     }

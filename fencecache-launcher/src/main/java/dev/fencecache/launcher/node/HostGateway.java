@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -179,8 +180,8 @@ public final class HostGateway implements AutoCloseable {
             : readCredential(admin.credentialFile());
     return new AdminAuthorizer(
         admin.credentialFile() != null || !HostGatewayConfig.isLoopback(admin.host()),
-        monitoringCredential,
-        CredentialDigest.computeDigest(monitoringCredential));
+        List.of(CredentialDigest.computeDigest(monitoringCredential)),
+        List.of());
   }
 
   private static String readCredential(Path file) {

@@ -5,6 +5,7 @@ import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.gateway.shared.GatewayMessageCodec;
 import dev.fencecache.launcher.ClusterDirectory;
+import dev.fencecache.launcher.config.CredentialIds;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.status.ClusterMonitor;
@@ -41,6 +42,7 @@ final class Node implements AutoCloseable {
   private final NettyRuntime runtime;
   private final RoleServer server;
   private final ClusterMonitor monitor;
+  private final CredentialIds credentialIds;
   private volatile @Nullable AdminServer adminServer;
 
   Node(
@@ -53,6 +55,7 @@ final class Node implements AutoCloseable {
     this.deployment = deployment;
     this.dataDirectory = dataDirectory;
     member = deployment.config().getMember(nodeId);
+    credentialIds = CredentialIds.read(deployment.secrets());
     monitor = new ClusterMonitor(deployment.configFile());
     runtime =
         new NettyRuntime(nodeId, deployment.createNodeTransportSettings(nodeId).withCodec(codec));
@@ -131,6 +134,11 @@ final class Node implements AutoCloseable {
         MonitoringRoutes.createRoutes(
             member.toMember(), runtime.getMetrics(), startNanos, this::getState));
     routes.add(Route.ofGet("/directory-id", Route.Access.MONITORING, this::reportDirectoryId));
+    routes.add(
+        Route.ofGet(
+            "/credential-ids",
+            Route.Access.MONITORING,
+            () -> Route.Response.ofJson(credentialIds)));
     if (deployment.config().faultInjection()) {
       routes.add(new Route("PUT", "/faults", Route.Access.ADMIN, this::replaceFaults));
     }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.security.Security;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,28 +40,37 @@ public final class NodeMain {
 
   /** Runs the node until SIGTERM or SIGINT, and then exits with 0. */
   public static void main(String[] arguments) {
+    runNodes(
+        () -> {
+          Deployment deployment =
+              ParallelStartup.loadDeployment(Path.of(arguments[0]), arguments[1]);
+          return List.of(
+              new Node(
+                  deployment,
+                  arguments[1],
+                  Path.of(arguments[2]),
+                  readInitialFaults(deployment.config()),
+                  RoleFactory::startServer,
+                  Node.createCodec()));
+        });
+  }
+
+  /** Opens the nodes' remaining ports, and never returns. A signal stops the last node first. */
+  static void runNodes(Supplier<List<Node>> nodeFactory) {
     // A failover can move a database's host name. The JVM's default is 30 s.
     Security.setProperty("networkaddress.cache.ttl", "1");
     try {
-      Deployment deployment = ParallelStartup.loadDeployment(Path.of(arguments[0]), arguments[1]);
-      var node =
-          new Node(
-              deployment,
-              arguments[1],
-              Path.of(arguments[2]),
-              readInitialFaults(deployment.config()),
-              RoleFactory::startServer,
-              Node.createCodec());
+      List<Node> nodes = nodeFactory.get();
       Runtime.getRuntime()
           .addShutdownHook(
               new Thread(
                   () -> {
-                    node.close();
+                    nodes.reversed().forEach(Node::close);
                     Runtime.getRuntime().halt(0);
                   },
                   "shutdown"));
-      node.startAdminServer();
-      node.openDelayedPorts();
+      nodes.forEach(Node::startAdminServer);
+      nodes.forEach(Node::openDelayedPorts);
     } catch (IllegalArgumentException | UncheckedIOException e) {
       getLogger().error("The node cannot start: {}", e.getMessage());
       Runtime.getRuntime().halt(e instanceof IllegalArgumentException ? 2 : 1);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.Headers;
 import dev.fencecache.core.runtime.CredentialDigest;
 import java.util.Base64;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -16,26 +17,28 @@ public final class AdminAuthorizer {
       Pattern.compile("(localhost|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?", Pattern.CASE_INSENSITIVE);
 
   private final boolean authentication;
-  private final CredentialDigest monitoringDigest;
-  private final CredentialDigest adminDigest;
+  private final List<CredentialDigest> monitoringDigests;
+  private final List<CredentialDigest> adminDigests;
 
   public AdminAuthorizer(
-      boolean authentication, String monitoringCredential, CredentialDigest adminDigest) {
+      boolean authentication,
+      List<CredentialDigest> monitoringDigests,
+      List<CredentialDigest> adminDigests) {
     this.authentication = authentication;
-    this.monitoringDigest = CredentialDigest.computeDigest(monitoringCredential);
-    this.adminDigest = adminDigest;
+    this.monitoringDigests = monitoringDigests;
+    this.adminDigests = adminDigests;
   }
 
   boolean isAllowed(Route.Access access, Headers headers) {
     CredentialDigest presented =
         CredentialDigest.computeDigest(extractCredential(headers.getFirst("Authorization")));
-    boolean admin = presented.matchesDigest(adminDigest);
+    boolean admin = adminDigests.stream().anyMatch(presented::matchesDigest);
     return switch (access) {
       case PUBLIC -> true;
       case ADMIN -> admin;
       case MONITORING ->
           admin
-              || presented.matchesDigest(monitoringDigest)
+              || monitoringDigests.stream().anyMatch(presented::matchesDigest)
               || (!authentication && hasLoopbackHost(headers));
     };
   }

@@ -76,7 +76,10 @@ class AdminServerTest {
     return new AdminServer(
         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
         null,
-        new AdminAuthorizer(authentication, "monitoring", CredentialDigest.computeDigest("admin")),
+        new AdminAuthorizer(
+            authentication,
+            List.of(CredentialDigest.computeDigest("monitoring")),
+            List.of(CredentialDigest.computeDigest("admin"))),
         List.of(
             PrometheusExporter.createRoute(metrics),
             Route.ofGet("/livez", Route.Access.PUBLIC, () -> response),
