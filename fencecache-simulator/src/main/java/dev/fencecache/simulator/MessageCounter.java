@@ -1,5 +1,6 @@
 package dev.fencecache.simulator;
 
+import dev.fencecache.core.data.AnswerDelta;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.FeedMessage;
@@ -45,6 +46,9 @@ final class MessageCounter implements UnreliableLinks.Interceptor {
 
   private void countSegment(String clientId, Segment segment) {
     addCount("feed pushed_entries", segment.entries().size());
+    addCount(
+        "feed pushed_deltas",
+        segment.entries().stream().filter(entry -> entry.answer() instanceof AnswerDelta).count());
     for (Range range : segment.ranges()) {
       if (Arrays.binarySearch(range.slots(), observedSlot) >= 0) {
         countFences(segment.fences(), range);

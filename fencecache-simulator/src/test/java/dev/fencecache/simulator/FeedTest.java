@@ -146,8 +146,8 @@ class FeedTest {
               return true;
             });
     assertThat(measureLocalShare(1)).isEqualTo(1);
-    // The collectors have no other source for its own segments.
-    assertThat(receiverIds).hasSizeBetween(1, 2).allMatch(id -> id.startsWith("cache-"));
+    // The other collector has no other source for its own segments.
+    assertThat(receiverIds).containsExactly(slowId.equals("cache-1") ? "cache-2" : "cache-1");
     assertThat(scenario.getCount(STREAM_STARTS)).isEqualTo(startCount);
   }
 

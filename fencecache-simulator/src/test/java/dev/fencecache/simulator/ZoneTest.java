@@ -110,6 +110,23 @@ class ZoneTest {
   }
 
   @Test
+  void fillsFromTheThirdZoneWhileTheOwnerIsOut() {
+    Scenario scenario = startScenario(3);
+    scenario.commitWithoutClient(KEY, "value");
+    scenario.runMillis(500);
+    Placement placement = Placement.of(scenario.cluster.getMembership());
+    scenario.readRepeatedly(findSession(scenario, placement.getNode(KEY.getSlot(), 2).id()), 1);
+    scenario.faults.crashProcesses(List.of(placement.getOwner(KEY.getSlot()).id()));
+    scenario.runMillis(500);
+    long initialReadCount = scenario.getDatabaseReadCount();
+
+    CheckedSession session = findSession(scenario, placement.getNode(KEY.getSlot(), 1).id());
+
+    assertThat(scenario.readValue(session)).isEqualTo("value");
+    assertThat(scenario.getDatabaseReadCount()).isEqualTo(initialReadCount);
+  }
+
+  @Test
   void refusesReadsOnlyInAZoneThatIsCutOff() {
     Scenario scenario = startScenario(3);
     scenario.commitValue("old");
@@ -196,6 +213,15 @@ class ZoneTest {
 
   private static List<CheckedSession> listSessions(Scenario scenario) {
     return List.of(scenario.writer, scenario.reader, scenario.loader);
+  }
+
+  /** Returns the session in the zone of {@code nodeId}. */
+  private static CheckedSession findSession(Scenario scenario, String nodeId) {
+    List<String> zoneIds = scenario.cluster.listZoneProcessIds(nodeId);
+    return listSessions(scenario).stream()
+        .filter(session -> zoneIds.contains(session.getClient().getProcess().getNodeId()))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Returns a list that receives the sender and receiver of each such message between zones. */

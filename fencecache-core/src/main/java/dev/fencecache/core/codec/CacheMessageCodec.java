@@ -82,6 +82,15 @@ final class CacheMessageCodec {
             out.writeObject(message.delete(), CacheMessageCodec::writeDelete)
                 .writeObject(message.answer(), DataCodec::writeSignedAnswer),
         in -> new CacheMessage.Replace(readDelete(in), DataCodec.readSignedAnswer(in)));
+    codec.registerType(
+        111,
+        CacheMessage.Deltas.class,
+        (out, message) ->
+            out.writeLong(message.historyId())
+                .writeList(message.entries(), CacheMessageCodec::writeKeyDelta),
+        in ->
+            new CacheMessage.Deltas(
+                in.readLong(), in.readList(Integer.MAX_VALUE, CacheMessageCodec::readKeyDelta)));
     registerRefillTypes(codec);
   }
 
@@ -141,6 +150,14 @@ final class CacheMessageCodec {
                 in.readLong(),
                 in.readList(CacheMessage.SlotEntries.MAX_ENTRY_COUNT, CacheMessageCodec::readEntry),
                 in.readInt()));
+  }
+
+  private static void writeKeyDelta(WireWriter out, CacheMessage.KeyDelta entry) {
+    out.writeKey(entry.key()).writeObject(entry.delta(), DataCodec::writeDelta);
+  }
+
+  private static CacheMessage.KeyDelta readKeyDelta(WireReader in) {
+    return new CacheMessage.KeyDelta(in.readKey(), DataCodec.readDelta(in));
   }
 
   private static void writeFence(WireWriter out, CacheMessage.Fence fence) {

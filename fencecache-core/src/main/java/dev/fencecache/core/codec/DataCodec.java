@@ -1,6 +1,8 @@
 package dev.fencecache.core.codec;
 
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.AnswerDelta;
+import dev.fencecache.core.data.EncodedAnswer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
@@ -16,6 +18,7 @@ import dev.fencecache.core.data.SignedAnswer;
 import dev.fencecache.core.data.SlotRecords;
 import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.data.TransactionRequest;
+import dev.fencecache.core.data.ValueEdits;
 import dev.fencecache.core.data.Write;
 
 /** Wire encodings of the data types that messages share. */
@@ -66,6 +69,39 @@ public final class DataCodec {
         in.readLong(),
         in.readLong(),
         in.readLong());
+  }
+
+  static void writeDelta(WireWriter out, AnswerDelta delta) {
+    out.writeLong(delta.historyId())
+        .writeVarLong(delta.version())
+        .writeVarLong(delta.validFrom())
+        .writeVarLong(delta.validThrough())
+        .writeVarLong(delta.baseVersion())
+        .writeBytes(delta.edits())
+        .writeInt(delta.checksum());
+  }
+
+  static AnswerDelta readDelta(WireReader in) {
+    return new AnswerDelta(
+        in.readLong(),
+        in.readVarLong(),
+        in.readVarLong(),
+        in.readVarLong(),
+        in.readVarLong(),
+        in.readBytes(ValueEdits.MAX_VALUE_BYTES),
+        in.readInt());
+  }
+
+  static void writeEncodedAnswer(WireWriter out, EncodedAnswer encoded) {
+    if (encoded instanceof AnswerDelta delta) {
+      writeDelta(out.writeBoolean(true), delta);
+    } else {
+      writeAnswer(out.writeBoolean(false), (Answer) encoded);
+    }
+  }
+
+  static EncodedAnswer readEncodedAnswer(WireReader in) {
+    return in.readBoolean() ? readDelta(in) : readAnswer(in);
   }
 
   public static void writeSignedAnswer(WireWriter out, SignedAnswer signed) {

@@ -14,7 +14,6 @@ import dev.fencecache.core.message.FeedMessage.Scope;
 import dev.fencecache.core.message.FeedMessage.Segment;
 import dev.fencecache.core.message.FeedMessage.Subscribe;
 import dev.fencecache.core.message.FeedMessage.Vacancy;
-import java.nio.ByteBuffer;
 
 /** Wire encodings of {@link FeedMessage}, with type ids from 116. */
 final class FeedMessageCodec {
@@ -111,12 +110,14 @@ final class FeedMessageCodec {
         .writeObject(range.slots(), FeedMessageCodec::writeSlots);
   }
 
+  /** Slots ascend, so the distance from the previous one usually takes a single byte. */
   private static void writeSlots(WireWriter out, int[] slots) {
-    var bytes = ByteBuffer.allocate(slots.length * Character.BYTES);
+    out.writeVarLong(slots.length);
+    int previousSlot = 0;
     for (int slot : slots) {
-      bytes.putChar((char) slot);
+      out.writeVarLong(Math.floorMod(slot - previousSlot, Key.SLOT_COUNT));
+      previousSlot = slot;
     }
-    out.writeBytes(bytes.array());
   }
 
   private static Range readRange(WireReader in) {
@@ -124,25 +125,29 @@ final class FeedMessageCodec {
   }
 
   private static int[] readSlots(WireReader in) {
-    var bytes = ByteBuffer.wrap(in.readBytes(Key.SLOT_COUNT * Character.BYTES));
-    int[] slots = new int[bytes.remaining() / Character.BYTES];
-    for (int index = 0; index < slots.length; index++) {
-      slots[index] = bytes.getChar();
-      Limits.checkRange("slot", slots[index], 0, Key.SLOT_COUNT - 1);
+    long slotCount = in.readVarLong();
+    Limits.checkRange("slot_count", slotCount, 0, Key.SLOT_COUNT);
+    int[] slots = new int[(int) slotCount];
+    for (int index = 0, slot = 0; index < slots.length; index++) {
+      slot = Math.floorMod(slot + in.readVarLong(), Key.SLOT_COUNT);
+      slots[index] = slot;
     }
     return slots;
   }
 
   private static void writeEntry(WireWriter out, HotEntry entry) {
     out.writeKey(entry.key())
-        .writeObject(entry.answer(), DataCodec::writeAnswer)
+        .writeObject(entry.answer(), DataCodec::writeEncodedAnswer)
         .writeInt(Float.floatToRawIntBits(entry.readShare()))
         .writeObject(entry.minDemand(), FeedMessageCodec::writeDemand);
   }
 
   private static HotEntry readEntry(WireReader in) {
     return new HotEntry(
-        in.readKey(), DataCodec.readAnswer(in), Float.intBitsToFloat(in.readInt()), readDemand(in));
+        in.readKey(),
+        DataCodec.readEncodedAnswer(in),
+        Float.intBitsToFloat(in.readInt()),
+        readDemand(in));
   }
 
   private static void writeDemand(WireWriter out, Demand demand) {

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param version {@link #NO_VERSION} if and only if there is no such row
  */
 public record Answer(
-    long historyId, byte @Nullable [] value, long version, long validFrom, long validThrough) {
+    long historyId, byte @Nullable [] value, long version, long validFrom, long validThrough)
+    implements EncodedAnswer {
   public static final long NO_VERSION = 0;
 
   /** Returns this answer proven through at least {@code position}; the caller holds the proof. */
@@ -19,5 +20,15 @@ public record Answer(
     return position <= validThrough
         ? this
         : new Answer(historyId, value, version, validFrom, position);
+  }
+
+  @Override
+  public Answer decodeAnswer(@Nullable Answer base) {
+    return this;
+  }
+
+  @Override
+  public int countValueBytes() {
+    return value == null ? 0 : value.length;
   }
 }

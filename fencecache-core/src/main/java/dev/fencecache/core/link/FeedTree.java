@@ -34,7 +34,10 @@ public final class FeedTree {
     return parent == null ? 0 : 1 + computeDepth(parent);
   }
 
-  /** Returns the parent of {@code node} and then every other root. No such links form a cycle. */
+  /**
+   * Returns the parent of {@code node}, its zone's root and then the other roots. No such links
+   * form a cycle.
+   */
   public List<Member> listSources(Member node) {
     Member parent = findParent(node);
     if (parent == null) {
@@ -42,6 +45,7 @@ public final class FeedTree {
     }
     var sources = new LinkedHashSet<Member>();
     sources.add(parent);
+    sources.add(nodesByZone.getOrDefault(node.location().zone(), List.of(parent)).get(0));
     for (List<Member> nodes : nodesByZone.values()) {
       sources.addAll(nodes.subList(0, Math.min(rootsPerZone, nodes.size())));
     }

@@ -1,6 +1,7 @@
 package dev.fencecache.core.message;
 
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.AnswerDelta;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.OutboxRecord;
@@ -169,6 +170,12 @@ public sealed interface CacheMessage extends Message {
 
   /** Records that another cache node has read from the primary. One-way. */
   record SharedRecords(long historyId, List<SlotRecords> results) implements CacheMessage {}
+
+  /** New answers for the receiver's copies, from those in another zone. One-way. */
+  record Deltas(long historyId, List<KeyDelta> entries) implements CacheMessage {}
+
+  /** A key and its new answer. */
+  record KeyDelta(Key key, AnswerDelta delta) {}
 
   /** Asks another cache node for a {@link SlotFences}. */
   record SlotFencesRequest(long callId, long historyId, int slot) implements SlotRequest {

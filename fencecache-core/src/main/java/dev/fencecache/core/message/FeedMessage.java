@@ -1,6 +1,6 @@
 package dev.fencecache.core.message;
 
-import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.EncodedAnswer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.SlotSet;
@@ -121,17 +121,17 @@ public sealed interface FeedMessage extends Message {
   /**
    * An entry of the hot set.
    *
+   * @param answer in a segment, it can be a delta from the key's previous entry there
    * @param readShare the key's estimated share of all reads
    * @param minDemand the smallest near cache and budget for which the entry repays its cost
    */
-  record HotEntry(Key key, Answer answer, float readShare, Demand minDemand) {
+  record HotEntry(Key key, EncodedAnswer answer, float readShare, Demand minDemand) {
 
     /** The fixed cost of pushing an entry, as the number of value bytes that cost as much. */
     public static final int OVERHEAD_BYTES = 256;
 
     public int computeCostBytes() {
-      byte[] value = answer.value();
-      return OVERHEAD_BYTES + (value == null ? 0 : value.length);
+      return OVERHEAD_BYTES + answer.countValueBytes();
     }
   }
 

@@ -3,6 +3,7 @@ package dev.fencecache.server.cache;
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Placement;
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.AnswerDelta;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
@@ -21,6 +22,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves requests within one history. A new history replaces the service, and can keep its state.
@@ -43,6 +45,7 @@ final class CacheService {
   private final HotKeySampler clientReads;
   private final FeedService feed;
   private final RowRefresher refresher;
+  private final DeltaSender deltas;
   private final HitReader[] readers;
   private final Counter deleteCounter;
   private final Counter signedHitCounter;
@@ -73,6 +76,10 @@ final class CacheService {
     if (settings.refreshesRows()) {
       state.setWriteListener(refresher::recordWrite);
     }
+    deltas = new DeltaSender(context, state.getHistoryId());
+    state.setMinBaseReadCounts(
+        keyHash ->
+            feed.isPushed(keyHash) ? 0 : deltas.getMinBaseReadCount(Key.computeSlot(keyHash)));
     readers = new HitReader[settings.loopCount()];
     Arrays.setAll(readers, _ -> new HitReader(context, state, repairer, refill, transfers));
     signedHitCounter = context.getMetrics().getCounter("reads_total", "result", "hit");
@@ -135,6 +142,7 @@ final class CacheService {
     follower.trackSlots(membership, placement.findTrackedSlots(context.getNodeId()));
     feed.applyPlacement(placement);
     leases.updatePlacement(placement);
+    deltas.updatePlacement(placement);
     if (copyFromPeers) {
       refill.updateSlots(placement);
     } else {
@@ -178,7 +186,9 @@ final class CacheService {
   private void handleSignedGet(Connection connection, CacheMessage.Get get) {
     repairer.recordRead(get.slot());
     Answer answer = state.readEntry(get.key(), get.floor());
-    if (answer == null) {
+    if (answer == null && get.hitOnly()) {
+      connection.send(new ControlMessage.Failure(get.callId(), MISS_ERROR));
+    } else if (answer == null) {
       leases.handleMiss(connection, get, /* signed= */ true);
     } else if (answer.value() != null && answer.value().length > get.maxValueBytes()) {
       connection.send(new CacheMessage.LargeValue(get.callId(), 0));
@@ -206,6 +216,8 @@ final class CacheService {
       }
       case CacheMessage.SharedRecords shared when shared.historyId() == getHistoryId() ->
           repairer.applyRecords(shared.results());
+      case CacheMessage.Deltas batch when batch.historyId() == getHistoryId() ->
+          batch.entries().forEach(this::handleDelta);
       case CacheMessage.ReleaseLease release -> leases.handleRelease(release);
       default -> context.getMetrics().getCounter("unexpected_messages_total").increment();
     }
@@ -223,6 +235,7 @@ final class CacheService {
     follower.close();
     repairer.close();
     refresher.close();
+    deltas.close();
     refill.close();
     leases.close(error);
     streamWaiters.close(error);
@@ -235,14 +248,49 @@ final class CacheService {
     } else if (!signer.verifyAnswer(key, signedAnswer)) {
       countOutcome("fills_total", "invalid_signature");
     } else {
-      byte[] value = answer.value();
-      if (state.fillEntry(key, answer, leaseId != CacheMessage.NO_LEASE || leases.hasMiss(key))) {
-        feed.recordFill(key);
-        if (value != null) {
-          largeKeys.recordFill(key, value.length);
-        }
+      storeAnswer(key, leaseId, answer, shareDelta(key, answer));
+    }
+  }
+
+  /**
+   * Sends the other zones the edit of a popular row, and returns it if they or the feed need it.
+   */
+  private @Nullable AnswerDelta shareDelta(Key key, Answer answer) {
+    Answer popularBase =
+        deltas.hasReceiver(key.getSlot())
+            ? state.readBase(key, DeltaSender.MIN_SENDER_READ_COUNT)
+            : null;
+    Answer base =
+        popularBase == null && feed.isPushed(key.getHash()) ? state.readBase(key, 0) : popularBase;
+    if (base == null
+        || base.version() == answer.version()
+        || answer.validThrough() < state.getFence(key)) {
+      return null;
+    }
+    AnswerDelta delta = AnswerDelta.tryCreate(base, answer);
+    if (delta != null && popularBase != null) {
+      deltas.sendDelta(key, delta);
+    }
+    return delta;
+  }
+
+  private void storeAnswer(Key key, long leaseId, Answer answer, @Nullable AnswerDelta delta) {
+    byte[] value = answer.value();
+    if (state.fillEntry(key, answer, leaseId != CacheMessage.NO_LEASE || leases.hasMiss(key))) {
+      feed.recordFill(key, delta);
+      if (value != null) {
+        largeKeys.recordFill(key, value.length);
       }
-      leases.handleFill(key, leaseId, answer);
+    }
+    leases.handleFill(key, leaseId, answer);
+  }
+
+  private void handleDelta(CacheMessage.KeyDelta entry) {
+    Key key = entry.key();
+    Answer answer = entry.delta().decodeAnswer(state.readBase(key, 0));
+    countOutcome("deltas_total", answer == null ? "no_base" : "applied");
+    if (answer != null) {
+      storeAnswer(key, CacheMessage.NO_LEASE, answer, entry.delta());
     }
   }
 

@@ -6,6 +6,7 @@ import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.PrefixKeys;
+import dev.fencecache.core.data.ValueEdits;
 import dev.fencecache.core.message.BorrowedHit;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.metrics.Counter;
@@ -15,6 +16,7 @@ import dev.fencecache.server.cache.entries.EntryStore;
 import dev.fencecache.server.cache.feed.FeedSource;
 import java.lang.foreign.MemorySegment;
 import java.util.function.Consumer;
+import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,7 @@ final class CacheState implements FeedSource {
   private final Counter redundantFillCounter;
   private final Counter streamRestartCounter;
   private Consumer<OutboxRecord> writeListener = _ -> {};
+  private LongToIntFunction minBaseReadCounts = _ -> Integer.MAX_VALUE;
   private long historyId;
 
   // At or after validFrom and validThrough of every entry.
@@ -162,6 +165,24 @@ final class CacheState implements FeedSource {
     writeListener = listener;
   }
 
+  /** Sets, by a key's hash, the reads after which its invalidated value stays for a delta. */
+  void setMinBaseReadCounts(LongToIntFunction readCounts) {
+    minBaseReadCounts = readCounts;
+  }
+
+  /**
+   * Returns the key's entry even if it is outdated, provided that it has had {@code minReadCount}
+   * reads. It has only the proof that it was stored with.
+   */
+  @Nullable Answer readBase(Key key, int minReadCount) {
+    long address = entries.findBase(key);
+    return address == EntryStore.NO_ENTRY
+            || entries.getReadCount(address) < minReadCount
+            || entries.getEntryBytes(address) > ValueEdits.MAX_VALUE_BYTES
+        ? null
+        : entries.readAnswer(address, historyId, entries.getValidThrough(address));
+  }
+
   /**
    * Returns whether {@code key} has an entry of at most {@code maxBytes} that is likely to be read.
    */
@@ -214,7 +235,7 @@ final class CacheState implements FeedSource {
   /** Applies a write at or before {@code position} to the key with {@code keyHash}. */
   private void invalidateKey(long keyHash, long position) {
     fences.raiseFence(keyHash, position);
-    entries.invalidateEntry(keyHash, position);
+    entries.invalidateEntry(keyHash, position, minBaseReadCounts.applyAsInt(keyHash));
   }
 
   /** Applies a write that the stream, its writer or the primary reported, in any order. */

@@ -1,6 +1,7 @@
 package dev.fencecache.simulator.check;
 
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.AnswerDelta;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Write;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
@@ -64,6 +66,26 @@ public final class AnswerChecker {
       throw createViolation(Invariant.ANSWER_IS_PROVEN, sourceId, key, answer);
     }
     return count;
+  }
+
+  /** Checks the answer that {@code delta} gives with the committed value of its base version. */
+  public void checkDelta(String sourceId, Key key, AnswerDelta delta) {
+    Answer answer =
+        getWrites(delta.historyId(), key).stream()
+            .map(
+                write ->
+                    delta.decodeAnswer(
+                        new Answer(delta.historyId(), write.value(), write.version(), 0, 0)))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(
+                new Answer(
+                    delta.historyId(),
+                    null,
+                    delta.version(),
+                    delta.validFrom(),
+                    delta.validThrough()));
+    checkAnswer(sourceId, key, answer);
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.fencecache.simulator.cluster;
 
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.AnswerDelta;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.SignedAnswer;
 import dev.fencecache.core.data.SlotSet;
@@ -68,6 +69,10 @@ final class MessageChecker implements UnreliableLinks.Interceptor {
       case CacheMessage.SlotEntries page ->
           page.entries()
               .forEach(entry -> answers.checkAnswer(senderId, entry.key(), entry.answer()));
+      case CacheMessage.Deltas batch ->
+          batch
+              .entries()
+              .forEach(entry -> answers.checkDelta(senderId, entry.key(), entry.delta()));
       case StreamMessage.Subscribe request ->
           recordSubscription(new CallId(senderId, receiverId, request.callId()), request.slots());
       case StreamMessage.StreamBatch reply -> {
@@ -89,7 +94,12 @@ final class MessageChecker implements UnreliableLinks.Interceptor {
   }
 
   private void checkEntries(String senderId, List<FeedMessage.HotEntry> entries) {
-    entries.forEach(entry -> answers.checkAnswer(senderId, entry.key(), entry.answer()));
+    for (FeedMessage.HotEntry entry : entries) {
+      switch (entry.answer()) {
+        case Answer answer -> answers.checkAnswer(senderId, entry.key(), answer);
+        case AnswerDelta delta -> answers.checkDelta(senderId, entry.key(), delta);
+      }
+    }
   }
 
   private void recordRequest(CallId id, List<Key> keys) {

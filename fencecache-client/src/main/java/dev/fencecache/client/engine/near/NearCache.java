@@ -144,14 +144,15 @@ public final class NearCache {
   /** Stores an entry of the hot set, unless its slot's stream has already passed it. */
   void storeHotEntry(FeedMessage.HotEntry hotEntry) {
     Key key = hotEntry.key();
-    Answer answer = hotEntry.answer();
-    if (answer.historyId() != historyId
+    NearEntry previous = entries.findEntry(key);
+    Answer answer = hotEntry.answer().decodeAnswer(previous == null ? null : previous.toAnswer());
+    if (answer == null
+        || answer.historyId() != historyId
         || findStream(key, answer) == null
         || isUncached.test(key)) {
       return;
     }
     hotEntryCounter.increment();
-    NearEntry previous = entries.findEntry(key);
     if (previous != null) {
       table.raisePriority(previous, hotEntry.readShare());
       replaceEntry(key, previous, answer);

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>In a cluster with zones it first asks a source: the key's owner, or the best copy that is
  * responsive. A source that misses too grants a second lease, and one read of the database then
- * fills both. A source always has a better rank than the node, so no leases wait for each other.
+ * fills both. Only a better rank than the node's grants one, so no leases wait for each other.
+ * While the owner is out, a later rank is asked for a hit.
  */
 final class LeaseFill implements Callback<OriginRead.Result> {
   /** After this long the database is asked as well, whatever the hedge budget. */
@@ -72,10 +73,11 @@ final class LeaseFill implements Callback<OriginRead.Result> {
 
   void start() {
     source = origins.router.findFillSource(key, cacheNode);
-    if (source == null) {
+    Peer peer = source == null ? origins.router.findLaterCopy(key, cacheNode) : source;
+    if (peer == null) {
       readOrigin();
     } else {
-      source.sendCall(new SourceCall(source));
+      peer.sendCall(new SourceCall(peer));
     }
   }
 
@@ -115,7 +117,7 @@ final class LeaseFill implements Callback<OriginRead.Result> {
     Invariants.requireAtLeast(
         "validThrough", answer.validThrough(), "leaseFloor", grant.leaseFloor());
     origins.cacheUpdater.fillLease(key, signed, cacheNode, grant);
-    if (source == null) {
+    if (source == null && answeringNode == null) {
       origins.cacheUpdater.offerFill(key, signed, cacheNode, grant);
     }
     endSourceLease();
@@ -144,7 +146,12 @@ final class LeaseFill implements Callback<OriginRead.Result> {
       int maxValueBytes = large ? Limits.MAX_VALUE_BYTES : LargeValueLink.MAX_SMALL_VALUE_BYTES;
       return new CacheMessage.SignedGet(
           new CacheMessage.Get(
-              callId, key, historyId, grant.leaseFloor(), maxValueBytes, /* hitOnly= */ false));
+              callId,
+              key,
+              historyId,
+              grant.leaseFloor(),
+              maxValueBytes,
+              /* hitOnly= */ source == null));
     }
 
     @Override

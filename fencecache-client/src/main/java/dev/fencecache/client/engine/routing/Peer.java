@@ -34,6 +34,12 @@ public final class Peer implements ConnectionHandler {
   private static final double COPYING_COST = 8;
   private static final double SUSPICION_COST = 3;
 
+  /**
+   * Another zone's copy often lacks the row, so a read that leaves a busy node adds work. With this
+   * discount, calls in progress alone never make it leave.
+   */
+  private static final double ZONE_COPY_DISCOUNT = 1.5;
+
   public final Member member;
   public final RemoteClock peerClock;
   private final Clock clock;
@@ -110,13 +116,17 @@ public final class Peer implements ConnectionHandler {
   /**
    * Returns the expected latency of a read of {@code key}, where 1 is that of an idle, healthy
    * node. It is infinite if the peer would not answer.
+   *
+   * @param zoneCopy whether the peer has the key's only copy in this client's zone
    */
-  double computeCost(Key key) {
+  double computeCost(Key key, boolean zoneCopy) {
     if (!isAvailable() || !warmUp.isServing(key.getSlot())) {
       return Double.POSITIVE_INFINITY;
     }
-    return health.computeRelativeLatency()
-            * Math.min(MAX_LOAD_FACTOR, 1 + LOAD_FACTOR_PER_CALL * calls.getCallCount())
+    double queueCost =
+        health.computeRelativeLatency()
+            * Math.min(MAX_LOAD_FACTOR, 1 + LOAD_FACTOR_PER_CALL * calls.getCallCount());
+    return Math.max(1, queueCost - (zoneCopy && !health.isOutlier() ? ZONE_COPY_DISCOUNT : 0))
         + (warmUp.isWarmFor(key) ? 0 : warmUp.isCopying() ? COPYING_COST : WARM_UP_COST)
         + (health.isSuspected() ? SUSPICION_COST : 0);
   }

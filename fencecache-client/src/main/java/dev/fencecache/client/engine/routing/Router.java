@@ -34,6 +34,9 @@ public final class Router {
   private static final double OTHER_COPY_COST = 1;
   private static final double FENCES_ONLY_COST = 5;
   private static final double UNTRACKED_COST = 50;
+  // A miss there is filled from an earlier rank anyway, and the value then crosses zones twice
+  // more.
+  private static final double THIRD_ZONE_COST = 2.5;
 
   private final NodeContext context;
   private final DeadlineQueue deadlines;
@@ -228,6 +231,25 @@ public final class Router {
   }
 
   /**
+   * Returns a later copy than {@code node} that may have the key, or null. It is for a node that
+   * stands in for the owner, and so lacks the rows that only the other zones have read.
+   */
+  public @Nullable Peer findLaterCopy(Key key, Peer node) {
+    int slot = key.getSlot();
+    if (!placement.isZoned() || getNode(slot, 0).equals(node)) {
+      return null;
+    }
+    for (int rank = placement.getCopyCount() - 1;
+        rank > 0 && !getNode(slot, rank).equals(node);
+        rank--) {
+      if (getNode(slot, rank).isResponsive() && !getNode(slot, rank).mayLackDeletes()) {
+        return getNode(slot, rank);
+      }
+    }
+    return null;
+  }
+
+  /**
    * Returns the rank of the cache node with the lowest cost, or {@link #NO_RANK} if none is likely
    * to answer. The nodes that it passes over are checked.
    *
@@ -240,7 +262,10 @@ public final class Router {
     // No peer costs less than 1, so a healthy owner ends the search.
     for (int rank = 0; rank < nodes.length && computeRankCost(rank) + 1 < bestCost; rank++) {
       if ((excludedRanks & (1 << rank)) == 0) {
-        double cost = computeRankCost(rank) + nodes[rank].computeCost(key);
+        double cost =
+            computeRankCost(rank)
+                + nodes[rank].computeCost(
+                    key, rank == 0 && placement.isZoned() && nodes[0].isLocal());
         if (cost < bestCost) {
           bestCost = cost;
           bestRank = rank;
@@ -327,6 +352,9 @@ public final class Router {
 
   private double computeRankCost(int rank) {
     int copyCount = placement.getCopyCount();
+    if (placement.isZoned() && rank > 1 && rank < copyCount) {
+      return THIRD_ZONE_COST;
+    }
     if (rank < copyCount) {
       return Math.min(rank, 1) * OTHER_COPY_COST;
     }

@@ -2,6 +2,7 @@ package dev.fencecache.server.cache.entries;
 
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.ValueEdits;
 import dev.fencecache.core.message.BorrowedHit;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * only if the ring is full and the entry was not read recently.
  *
  * <p>A spare entry, such as a second copy or a written value that has no reader, uses only memory
- * that the other entries do not need, and is evicted first. A read makes it an ordinary entry.
+ * that the other entries do not need, and is evicted first. A read makes it an ordinary entry. An
+ * outdated entry has that priority too, and only {@link #findBase} returns it.
  *
  * <p>An address is valid until the next call that adds or removes an entry. Not thread-safe.
  */
@@ -74,6 +76,12 @@ public final class EntryStore {
 
   /** Returns the address of the entry for {@code key}, or {@link #NO_ENTRY}. */
   public long findEntry(Key key) {
+    long address = findBase(key);
+    return address == NO_ENTRY || isOutdated(address) ? NO_ENTRY : address;
+  }
+
+  /** Like {@link #findEntry}, but the entry can be an outdated one. */
+  public long findBase(Key key) {
     int slot = key.getSlot();
     int tag = EntryIndex.computeTag(key.getHash());
     int cellIndex = EntryIndex.NO_CELL;
@@ -92,8 +100,9 @@ public final class EntryStore {
     int tag = EntryIndex.computeTag(keyHash);
     int cellIndex = EntryIndex.NO_CELL;
     while ((cellIndex = index.findCell(slot, tag, cellIndex)) != EntryIndex.NO_CELL) {
-      Key key = records.readKey(index.getAddress(slot, cellIndex));
-      if (key.getHash() == keyHash) {
+      long address = index.getAddress(slot, cellIndex);
+      Key key = records.readKey(address);
+      if (key.getHash() == keyHash && !isOutdated(address)) {
         return key;
       }
     }
@@ -134,6 +143,11 @@ public final class EntryStore {
     return records.getFrequency(address) > 0 || (!isFull() && !isUnreadSpare(address));
   }
 
+  /** Returns how often the entry was read recently, up to 3. */
+  public int getReadCount(long address) {
+    return records.getFrequency(address);
+  }
+
   /** Makes a new entry a spare one. In a full store it remains an ordinary one. */
   public void markUnread(long address) {
     if (!isFull() && records.getKind(address) == Records.ENTRY) {
@@ -157,9 +171,9 @@ public final class EntryStore {
    *     one, unless the key was read here before
    */
   public boolean putEntry(Key key, Answer answer, boolean requested) {
-    long oldAddress = findEntry(key);
+    long oldAddress = findBase(key);
     boolean readBefore =
-        oldAddress == NO_ENTRY
+        (oldAddress == NO_ENTRY || isOutdated(oldAddress))
             ? ghostFilter.mightContainKey(key.getSlot(), EntryIndex.computeTag(key.getHash()))
             : !isUnreadSpare(oldAddress);
     if (oldAddress != NO_ENTRY) {
@@ -200,18 +214,28 @@ public final class EntryStore {
    * position}. On a hash collision, another key's entry can be removed too.
    */
   public void invalidateEntry(long keyHash, long position) {
+    invalidateEntry(keyHash, position, Integer.MAX_VALUE);
+  }
+
+  /** Keeps such an entry as an outdated one, if it has had {@code minBaseReadCount} reads. */
+  public void invalidateEntry(long keyHash, long position, int minBaseReadCount) {
     int slot = Key.computeSlot(keyHash);
     int tag = EntryIndex.computeTag(keyHash);
     int cellIndex = EntryIndex.NO_CELL;
     while ((cellIndex = index.findCell(slot, tag, cellIndex)) != EntryIndex.NO_CELL) {
       long address = index.getAddress(slot, cellIndex);
-      if (records.getValidThrough(address) < position) {
+      if (records.getValidThrough(address) < position && !isOutdated(address)) {
         if (hasReaders(address)) {
           ghostFilter.addKey(slot, tag);
         }
-        removeEntry(address);
-        // The removal shifts cells, so the search starts again.
-        cellIndex = EntryIndex.NO_CELL;
+        if (getReadCount(address) >= minBaseReadCount
+            && records.getSize(address) <= ValueEdits.MAX_VALUE_BYTES) {
+          markOutdated(address);
+        } else {
+          removeEntry(address);
+          // The removal shifts cells, so the search starts again.
+          cellIndex = EntryIndex.NO_CELL;
+        }
       }
     }
   }
@@ -266,7 +290,7 @@ public final class EntryStore {
   public int scanSlot(int slot, int cursor, LongPredicate visitor) {
     for (int cellIndex = cursor; cellIndex < index.getCellCount(slot); cellIndex++) {
       long address = index.getAddress(slot, cellIndex);
-      if (address != NO_ENTRY && !visitor.test(address)) {
+      if (address != NO_ENTRY && !isOutdated(address) && !visitor.test(address)) {
         return cellIndex + 1;
       }
     }
@@ -301,7 +325,21 @@ public final class EntryStore {
   }
 
   private boolean isUnreadSpare(long address) {
-    return records.getKind(address) == Records.SPARE_ENTRY && records.getFrequency(address) == 0;
+    return isOutdated(address) || (isSpare(address) && records.getFrequency(address) == 0);
+  }
+
+  private boolean isSpare(long address) {
+    return records.getKind(address) == Records.SPARE_ENTRY || isOutdated(address);
+  }
+
+  private boolean isOutdated(long address) {
+    return records.getKind(address) == Records.OUTDATED_ENTRY;
+  }
+
+  private void markOutdated(long address) {
+    spareBytes += isSpare(address) ? 0 : records.getSize(address);
+    records.setKind(address, Records.OUTDATED_ENTRY);
+    entryCount--;
   }
 
   private boolean reserveCell(int slot) {
@@ -417,7 +455,7 @@ public final class EntryStore {
   }
 
   private void evictEntry(long address) {
-    evictionCounter.increment();
+    evictionCounter.add(isOutdated(address) ? 0 : 1);
     removeEntry(address);
   }
 
@@ -429,9 +467,9 @@ public final class EntryStore {
   }
 
   private void removeEntry(long address) {
-    clearSpareFlag(address);
+    spareBytes -= isSpare(address) ? records.getSize(address) : 0;
+    entryCount -= isOutdated(address) ? 0 : 1;
     index.removeEntry(address);
     (mainRing.containsAddress(address) ? mainRing : probationRing).freeRecord(address);
-    entryCount--;
   }
 }

@@ -21,6 +21,9 @@ record Records(StoreMemory memory) {
   /** An entry that no reader had requested from this node when it was stored. */
   static final byte SPARE_ENTRY = 3;
 
+  /** An invalidated entry, which is kept as the base of a delta and answers no read. */
+  static final byte OUTDATED_ENTRY = 4;
+
   private static final int KIND_OFFSET = 4;
   private static final int FREQUENCY_OFFSET = 5;
   private static final int SLOT_OFFSET = 6;
@@ -89,7 +92,7 @@ record Records(StoreMemory memory) {
 
   boolean isEntry(long address) {
     byte kind = getKind(address);
-    return kind == ENTRY || kind == SPARE_ENTRY;
+    return kind != DEAD && kind != TABLE;
   }
 
   void setKind(long address, byte kind) {

@@ -1,6 +1,7 @@
 package dev.fencecache.server.cache.feed;
 
 import dev.fencecache.core.cluster.Placement;
+import dev.fencecache.core.data.AnswerDelta;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestError;
@@ -76,10 +77,15 @@ public final class FeedService {
   }
 
   /** Records that the node has stored a new entry for {@code key}. */
-  public void recordFill(Key key) {
+  public void recordFill(Key key, @Nullable AnswerDelta delta) {
     if (feed != null) {
-      feed.recordFill(key);
+      feed.recordFill(key, delta);
     }
+  }
+
+  /** Returns whether the feed could send the key's next value as a delta. */
+  public boolean isPushed(long keyHash) {
+    return feed != null && feed.isPushed(keyHash);
   }
 
   /** Returns whether near caches get the key's values, so that its reads do not reach this node. */

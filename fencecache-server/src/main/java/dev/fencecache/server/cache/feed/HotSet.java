@@ -1,6 +1,7 @@
 package dev.fencecache.server.cache.feed;
 
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.AnswerDelta;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.flow.TokenBucket;
@@ -89,16 +90,21 @@ final class HotSet {
   }
 
   boolean isHot(Key key) {
-    KeyRates rates = ratesBySlot[key.getSlot()];
-    Rate rate = rates == null ? null : rates.findRate(key.getHash());
+    Rate rate = findRate(key.getHash());
     return rate != null && rate.hot && rate.entryBytes <= MAX_ENTRY_BYTES;
   }
 
+  /** Returns whether subscribers may have a value of the key, to which a delta could refer. */
+  boolean isPushed(long keyHash) {
+    Rate rate = findRate(keyHash);
+    return rate != null && rate.pushedVersion != Answer.NO_VERSION;
+  }
+
   /** Records that the node has stored a new entry for {@code key}. */
-  void recordFill(Key key) {
-    KeyRates rates = ratesBySlot[key.getSlot()];
-    Rate rate = rates == null ? null : rates.findRate(key.getHash());
+  void recordFill(Key key, @Nullable AnswerDelta delta) {
+    Rate rate = findRate(key.getHash());
     if (rate != null && rate.entryBytes > 0 && changedKeys.add(rate)) {
+      rate.delta = delta != null && delta.baseVersion() == rate.pushedVersion ? delta : null;
       rate.entryBytes = source.getEntryBytes(key);
       rate.writeCount++;
     }
@@ -111,16 +117,30 @@ final class HotSet {
       Rate rate = iterator.next();
       HotEntry entry =
           isReported.test(Key.computeSlot(rate.keyHash)) ? readEntry(rate, demand) : null;
-      if (entry != null) {
+      long pushedVersion = Answer.NO_VERSION;
+      if (entry != null && entry.answer() instanceof Answer answer) {
+        if (rate.delta != null) {
+          entry =
+              new HotEntry(
+                  entry.key(),
+                  rate.delta.encodeAnswer(answer),
+                  entry.readShare(),
+                  entry.minDemand());
+        }
         if (!budget.tryAcquire(entry.computeCostBytes())) {
           break;
         }
         entries.add(entry);
+        pushedVersion = answer.version();
       }
+      rate.pushedVersion = pushedVersion;
+      rate.delta = null;
       iterator.remove();
     }
     while (changedKeys.size() > MAX_QUEUED_KEY_COUNT) {
-      changedKeys.removeLast().hot = false;
+      Rate rate = changedKeys.removeLast();
+      rate.hot = false;
+      rate.delta = null;
     }
     return entries;
   }
@@ -156,6 +176,11 @@ final class HotSet {
     if (nextSlot == Key.SLOT_COUNT) {
       finishPass();
     }
+  }
+
+  private @Nullable Rate findRate(long keyHash) {
+    KeyRates rates = ratesBySlot[Key.computeSlot(keyHash)];
+    return rates == null ? null : rates.findRate(keyHash);
   }
 
   private void finishPass() {

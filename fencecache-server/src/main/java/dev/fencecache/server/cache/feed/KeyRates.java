@@ -1,5 +1,6 @@
 package dev.fencecache.server.cache.feed;
 
+import dev.fencecache.core.data.AnswerDelta;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +23,9 @@ final class KeyRates {
     // 0 until the key has been sampled twice and has had an entry.
     int entryBytes;
     boolean hot;
+    // The version in the latest segment with this key, and the delta from it of the next fill.
+    long pushedVersion;
+    @Nullable AnswerDelta delta;
   }
 
   // The hashes of rates, dense for the linear search.

@@ -1,5 +1,6 @@
 package dev.fencecache.server.cache.feed;
 
+import dev.fencecache.core.data.AnswerDelta;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.flow.TokenBucket;
 import dev.fencecache.core.message.FeedMessage.Demand;
@@ -95,8 +96,12 @@ final class RunningFeed {
     return hotSet.isHot(key);
   }
 
-  void recordFill(Key key) {
-    hotSet.recordFill(key);
+  boolean isPushed(long keyHash) {
+    return hotSet.isPushed(keyHash);
+  }
+
+  void recordFill(Key key, @Nullable AnswerDelta delta) {
+    hotSet.recordFill(key, delta);
   }
 
   HotEntries listHotEntries(HotEntriesRequest request) {
