@@ -62,6 +62,18 @@ class PromotionIT extends PostgresFixture {
   }
 
   @Test
+  void refusesProbeAfterPromotionWhileRoundsAreSkipped() {
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+    waitForReplay(standby, server);
+    TestOrigin.waitUntil(() -> origin.getCounterValue("postgres_skipped_rounds_total") > 0);
+
+    standby.runSql("SELECT pg_promote()");
+
+    TestOrigin.waitUntil(() -> origin.hasProblem(Problem.SECOND_PRIMARY));
+    assertThat(origin.canProbe()).isFalse();
+  }
+
+  @Test
   void refusesReplacedPrimaryAfterItsSuccessorStopsUntilItIsConfirmed() {
     TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
     origin.runWhilePaused(

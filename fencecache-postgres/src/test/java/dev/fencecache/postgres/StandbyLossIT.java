@@ -108,10 +108,31 @@ class StandbyLossIT extends PostgresFixture {
     runWhilePaused(
         reader,
         () -> {
-          // By then, the first origin's poll of the standby has timed out too.
-          waitUntil(startOrigin(STANDBY_ID, Mode.UNAVAILABLE, instances)::isOptionalForStartup);
+          waitForPollTimeouts(instances);
           assertServes(origin);
         });
+  }
+
+  @Test
+  void keepsRefusingCommitsWhileUpstreamOfUnlistedStandbyIsSilent() throws Exception {
+    LocalServer reader = startStandby();
+    List<Instance> instances =
+        List.of(primary, new Instance(STANDBY_ID, new JdbcUrl(reader.getUrl()), false));
+    waitForSenders(STREAMING, 1);
+    TestOrigin origin = startDefaultOrigin(instances);
+    waitUntil(() -> canCommit(origin));
+    registerResource(reader.createStandby(findFreePort())).start();
+    assertRefusesOnlyCommits(origin, "an unlisted standby");
+
+    runWhilePaused(
+        reader,
+        () -> {
+          waitForPollTimeouts(instances);
+          assertThat(canCommit(origin)).isFalse();
+        });
+    reader.crash();
+
+    waitUntil(() -> canCommit(origin));
   }
 
   @Test
@@ -167,6 +188,13 @@ class StandbyLossIT extends PostgresFixture {
         .hasMessageContaining("--failover");
     FailoverMode.FENCED.store(connection);
     waitUntil(() -> origin.listProblems().isEmpty());
+  }
+
+  /** Lasts for two timeouts, so that the poll of every other origin has timed out too. */
+  private void waitForPollTimeouts(List<Instance> instances) {
+    for (int count = 0; count < 2; count++) {
+      waitUntil(startOrigin(STANDBY_ID, Mode.UNAVAILABLE, instances)::isOptionalForStartup);
+    }
   }
 
   private void assertRefusesOnlyCommits(TestOrigin origin, String detail) throws Exception {

@@ -314,11 +314,7 @@ public final class FailoverMachine {
   /** Returns this instance and the standbys that can pass on its WAL. */
   private List<Instance> listUpstreams() {
     return observations.getInstances().stream()
-        .filter(
-            listed -> {
-              ServerStatus status = observations.findStatus(listed.nodeId());
-              return listed.equals(instance) || (status != null && status.isStreaming());
-            })
+        .filter(listed -> listed.equals(instance) || observations.canReceiveWal(listed))
         .toList();
   }
 

@@ -101,6 +101,15 @@ public final class Observations {
     return successorIdsByTermId.get(primary.getTermId());
   }
 
+  /** Returns whether the standby receives WAL, or is silent while its upstream still sends it. */
+  boolean canReceiveWal(Instance standby) {
+    ServerStatus status = findLastStatus(standby.nodeId());
+    WalStreams.Receiver receiver = status == null ? null : status.streams().receiver();
+    return receiver != null
+        && (findStatus(standby.nodeId()) != null
+            || attributionsByNodeId.values().stream().anyMatch(each -> each.hasSender(receiver)));
+  }
+
   /** Returns what is proven about the standbys that stream directly from {@code upstream}. */
   SenderAttribution getAttribution(Instance upstream) {
     return attributionsByNodeId.computeIfAbsent(upstream.nodeId(), _ -> new SenderAttribution());

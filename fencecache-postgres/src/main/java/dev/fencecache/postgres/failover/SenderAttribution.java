@@ -71,8 +71,7 @@ final class SenderAttribution {
    */
   void onReceiver(String nodeId, @Nullable Receiver receiver) {
     Link previous = linksByNodeId.remove(nodeId);
-    if (receiver == null
-        || receiverIdsBySenderId.values().stream().anyMatch(ids -> ids.contains(receiver.id()))) {
+    if (receiver == null || hasSender(receiver)) {
       return;
     }
     Interval known =
@@ -84,6 +83,11 @@ final class SenderAttribution {
             : new Interval(known == null ? sendMicros : known.startMicros(), sendMicros);
     linksByNodeId.put(nodeId, new Link(receiver.id(), sendTimes));
     attributeSenders();
+  }
+
+  /** Returns whether a sender that can be that of {@code receiver} is attributed and still runs. */
+  boolean hasSender(Receiver receiver) {
+    return receiverIdsBySenderId.values().stream().anyMatch(ids -> ids.contains(receiver.id()));
   }
 
   boolean hasUnattributedSender() {

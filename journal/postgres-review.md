@@ -1,0 +1,39 @@
+# A second reading of permits, failover and the write path
+
+## Counterexamples from the design
+
+Each was checked against a mutant of a model or a test on PostgreSQL.
+
+| Counterexample | Mutants | Test |
+|---|---|---|
+| A version recurs after a delete, a collection or a restore | `VERSION_REPEATS`, `VERSION_REPEATS_AFTER_RESTORE`, `ROW_COLLECTED_ABOVE_SEQUENCE` | `CleanupIT.raisesVersionOfRowThatReturnsAfterManyWritesAndCollection` |
+| A wait for replication blocks rounds or the cluster's own rows | `ROUND_WAITS_FOR_STANDBY` | `SynchronousCommitIT.servesReadsAndReservedRowsWhileCommitsWaitForStandby` |
+| A lost round fails a session that saw no lost write | `VALID_FROM_IS_HEAD`, `READ_SKIPS_BARRIER`, `RECEIPT_PRECEDES_BARRIER` | `SynchronousCommitIT.keepsReceiptsAndAnswersOfOtherKeysValidAcrossLossOfRounds`; one case is open |
+| A backup tool or subscriber counts as a standby | `SUBSCRIBER_CONFIRMS` | `StandbyLossIT.takesNoBackupToolForStandby` |
+| A later permit deletes a row whose insert is uncommitted | `ABSENT_ROW_NOT_LOCKED`, `UNCHANGED_ROW_NOT_RECORDED` | `PermitIT.recordsEditThatChangesNothing` |
+| A permit as the write number repeats a version | `PERMIT_IS_WRITE_NUMBER` | |
+| A bulk write keeps earlier permits valid | `BULK_WRITE_KEEPS_PERMITS` | `PermitIT.refusesPermitThatPrecedesSql` |
+| A key counts as unwritten over a gap, a prefix or another history | The four `UNWRITTEN_*`, `FLOOR_OF_NAMED_KEYS_ONLY` | `OutboxFenceTest` |
+| A skipped round skips a scheduled publication | `SKIPPED_ROUND_MISSES_DUE_ROW` | |
+| A skipped round skips the checks of other servers | | `PromotionIT.refusesProbeAfterPromotionWhileRoundsAreSkipped`, which was missing |
+
+The mutant `TRIGGER_COMMIT_IS_HARMLESS` first survived `catalog_checks.pml`, whose checker took a transaction's write for its migration. The two are now separate sets.
+
+## WAL senders
+
+No order of polls and connections made `SenderAttribution` accept an unlisted sender. A backward step of the primary's clock can, for as long as the listed standby's own sender is missing from the scan. That sender then has no receiver left, so commits are refused again.
+
+Its caller had a hole. An unlisted standby that streams from a listed one refused commits only while the listed one answered polls. Once it was silent, commits were acknowledged although both still had connections. It now counts until its own sender ends. The first test passed without the fix: it waited for one poll timeout, and the origin's poll had begun up to 0.2 s later.
+
+An origin whose polls of its own server fail, while its rounds succeed, still misses a new unlisted standby. Refusing then would fail the commits of every loaded server without standbys, and no check can see a standby that is disconnected.
+
+## The lost round that remains
+
+[Earlier options](postgres-failover-assumption.md) tried to let the successor tell what a lost round held. Two more try to let the old primary tell that the round has only replicated writes, so that the successor's first batch covers it.
+
+| Option | Why not |
+|---|---|
+| The trigger records `synchronous_commit` | A canceled wait makes a synchronous commit visible too, and a stall is when waits are canceled. |
+| Compare each write's WAL position with the standby's | The write id precedes the commit record, whose position SQL cannot read. |
+
+So during a stall a new write is either withheld, which stops reads, or handed out without proof. The explicit error after both a stall and a failover stays.
