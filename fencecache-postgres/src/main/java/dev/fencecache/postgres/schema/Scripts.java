@@ -156,6 +156,7 @@ final class Scripts {
              key_values = %5$s,
              key_expression = %6$s,
              definition = %7$s,
+             row_condition = %8$s,
              fingerprint = ARRAY['the definition#']
        WHERE key_prefix = %1$s;
       DELETE FROM fencecache.source_table WHERE key_prefix = %1$s;
@@ -167,7 +168,8 @@ final class Scripts {
                     tableOptions,
                     quoteLiteral(key.createValueList()),
                     quoteLiteral(key.createKeyExpression("", "t.")),
-                    quoteLiteral(definition.formatJson())));
+                    quoteLiteral(definition.formatJson()),
+                    quoteLiteral(location.condition())));
     List<Source> sources = definition.listSources();
     for (int index = 0; index < sources.size(); index++) {
       Source source = sources.get(index);
