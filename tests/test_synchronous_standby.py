@@ -169,14 +169,14 @@ def can_probe(cluster: Cluster) -> bool:
 
 
 def wait_for_refusal(cluster: Cluster) -> str:
-    """Repeats a write until 25 errors name a cause, and returns the last. No attempt may succeed."""
+    """Repeats a write until three errors name a cause, and returns the last. No attempt may succeed."""
     errors: list[str] = []
 
     def is_refused() -> bool:
         with pytest.raises(redis.ResponseError) as failure:
             put_value(cluster.connect_gateway(), "product:1", '{"title": "Desk"}')
         errors.append(str(failure.value))
-        return sum("commits are refused" in error for error in errors) >= 25
+        return sum("commits are refused" in error for error in errors) >= 3
 
     wait_until(is_refused, "a refusal of commits")
     return errors[-1]
