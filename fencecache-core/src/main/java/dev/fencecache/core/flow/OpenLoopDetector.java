@@ -8,9 +8,11 @@ import java.time.Duration;
  * measures the arrival rate without the delay, and allows the delay for as long as the rate stays
  * there. Not thread-safe.
  *
- * <p>It alternates between a measurement and a trial. After each trial that fails, the next
- * measurement is twice as long, so a closed loop is almost never delayed. After each that succeeds,
- * the next trial is, so one measurement that was too low costs little.
+ * <p>It alternates between a measurement and a trial. A trial that succeeds doubles the next one,
+ * and one that fails halves it. Once trials are shortest, each failure doubles the next
+ * measurement, so a closed loop is almost never delayed. A machine that is short of CPU needs the
+ * delay most, and it stalls independent callers too. They catch up afterwards, so longer trials
+ * wait for that.
  */
 public final class OpenLoopDetector {
 
@@ -22,11 +24,17 @@ public final class OpenLoopDetector {
   private static final double MAX_LOSS_SHARE = 0.1;
   private static final double STANDARD_DEVIATION_COUNT = 3;
 
+  // From this length on, a trial tolerates a stall of one interval.
+  private static final int TOLERANT_TRIAL_INTERVAL_COUNT = 4;
+
   private final double minArrivalsPerNanosecond;
   private double arrivalsPerNanosecond;
   private long intervalNanos;
   private long intervalStartNanos;
   private long arrivalCount;
+
+  // The arrivals that the trial's earlier intervals had beyond the tolerated share, or lacked.
+  private double surplusCount;
   private int measurementFactor = 1;
   private int trialIntervalCount = 1;
   // 0 during a measurement.
@@ -56,10 +64,9 @@ public final class OpenLoopDetector {
   /** Ends the delay, because the caller has seen that the arrivals wait for it. */
   public void failTrial(long nowNanos) {
     if (isDelayAllowed()) {
-      boolean failedAtOnce = remainingIntervalCount == trialIntervalCount;
-      trialIntervalCount = failedAtOnce ? 1 : trialIntervalCount;
       measurementFactor =
-          failedAtOnce ? Math.min(MAX_MEASUREMENT_FACTOR, 2 * measurementFactor) : 1;
+          trialIntervalCount == 1 ? Math.min(MAX_MEASUREMENT_FACTOR, 2 * measurementFactor) : 1;
+      trialIntervalCount = Math.max(1, trialIntervalCount / 2);
       remainingIntervalCount = 0;
       startInterval(nowNanos);
     }
@@ -74,25 +81,37 @@ public final class OpenLoopDetector {
     if (arrivalsPerNanosecond >= minArrivalsPerNanosecond) {
       intervalNanos = elapsedNanos / measurementFactor;
       remainingIntervalCount = trialIntervalCount;
+      surplusCount = 0;
     }
     startInterval(nowNanos);
   }
 
   private void continueTrial(long elapsedNanos, long nowNanos) {
     double expectedCount = arrivalsPerNanosecond * (double) elapsedNanos;
+    double intervalCount = arrivalsPerNanosecond * (double) intervalNanos;
+    double lossCount = MAX_LOSS_SHARE * expectedCount;
     // Requests arrive in bursts, so the first moments of an interval prove nothing.
+    double variationCount = STANDARD_DEVIATION_COUNT * Math.sqrt(intervalCount);
     double toleratedCount =
-        MAX_LOSS_SHARE * expectedCount
-            + STANDARD_DEVIATION_COUNT * Math.sqrt(arrivalsPerNanosecond * (double) intervalNanos);
-    if (expectedCount - (double) arrivalCount > toleratedCount) {
+        lossCount
+            + variationCount
+            + intervalCount
+                * Math.min(1, (trialIntervalCount - 1.0) / (TOLERANT_TRIAL_INTERVAL_COUNT - 1));
+    double observedCount = surplusCount + (double) arrivalCount;
+    if (expectedCount - observedCount > toleratedCount) {
       failTrial(nowNanos);
-    } else if ((double) arrivalCount
-            - arrivalsPerNanosecond * (double) Math.max(elapsedNanos, intervalNanos)
-        > toleratedCount) {
+    } else if (observedCount - Math.max(expectedCount, intervalCount)
+        > intervalCount + toleratedCount) {
       // The measurement included a pause, or the load has risen, so it cannot show a loss.
       remainingIntervalCount = 0;
       startInterval(nowNanos);
     } else if (elapsedNanos >= intervalNanos) {
+      surplusCount = observedCount - expectedCount;
+      surplusCount -= Math.max(-lossCount, Math.min(lossCount, surplusCount));
+      if (remainingIntervalCount == 1 && surplusCount < -variationCount) {
+        failTrial(nowNanos);
+        return;
+      }
       if (--remainingIntervalCount == 0) {
         measurementFactor = 1;
         trialIntervalCount = Math.min(MAX_TRIAL_INTERVAL_COUNT, 2 * trialIntervalCount);

@@ -30,6 +30,28 @@ class OpenLoopDetectorTest {
     assertThat((double) delayedCount / (double) count).isBetween(minShare, maxShare);
   }
 
+  /** A machine that is short of CPU needs the delay most, and it stalls the callers too. */
+  @ParameterizedTest
+  @CsvSource({"5, 20", "10, 50", "30, 200"})
+  void delaysIndependentArrivalsWhoseThreadStalls(int meanStallMillis, int meanRunMillis) {
+    var random = new SplittableRandom(1);
+    long count = 0;
+    long delayedCount = 0;
+    long stallStartNanos = 0;
+    long stallEndNanos = 0;
+    for (long dueNanos = 0; dueNanos < DURATION_NANOS; count++) {
+      dueNanos += (long) (random.nextExponential() * 1e9 / 20_000);
+      if (dueNanos > stallEndNanos) {
+        stallStartNanos = dueNanos + (long) (random.nextExponential() * meanRunMillis * 1e6);
+        stallEndNanos = stallStartNanos + (long) (random.nextExponential() * meanStallMillis * 1e6);
+      }
+      detector.recordArrivals(1, dueNanos < stallStartNanos ? dueNanos : stallEndNanos);
+      delayedCount += detector.isDelayAllowed() ? 1 : 0;
+    }
+
+    assertThat((double) delayedCount / (double) count).isGreaterThan(0.7);
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 100000", "16, 300000", "128, 1000000", "64, 3000000"})
   void costsCallersThatAwaitEachReplyAtMostTwoPercent(int callerCount, long roundTripNanos) {
