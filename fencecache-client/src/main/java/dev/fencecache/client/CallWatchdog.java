@@ -23,24 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class CallWatchdog {
   private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
-  /** The watchdog's reference to a call, which the call clears when it ends. */
-  static final class Entry {
-    volatile @Nullable ClientFuture<?> future;
-    private final long startedAtNanos = System.nanoTime();
-    private final long timeoutNanos;
-    private final @Nullable UUID requestId;
-    private boolean overdue;
-
-    /** {@code requestId} is that of a commit, and null for any other call. */
-    Entry(ClientFuture<?> future, long timeoutNanos, @Nullable UUID requestId) {
-      this.future = future;
-      this.timeoutNanos = timeoutNanos;
-      this.requestId = requestId;
-    }
-  }
-
   private final Thread eventLoopThread;
-  private final Queue<Entry> newEntries = new ConcurrentLinkedQueue<>();
+  private final Queue<CallLog> newLogs = new ConcurrentLinkedQueue<>();
+  private volatile @Nullable CallLog currentLog;
   private final AtomicBoolean running = new AtomicBoolean();
 
   // Unbounded, because failing a future runs the application's dependent actions, which can block.
@@ -60,13 +45,23 @@ final class CallWatchdog {
     this.eventLoopThread = eventLoopThread;
   }
 
-  void addEntry(Entry entry) {
-    newEntries.add(entry);
+  /** {@code requestId} is that of a commit, and null for any other call. */
+  void addCall(ClientFuture<?> future, long timeoutNanos, @Nullable UUID requestId) {
+    future.timeoutNanos = timeoutNanos;
+    future.startedAtNanos = System.nanoTime();
+    future.requestId = requestId;
+    CallLog log = currentLog;
+    if (log == null || !log.tryAddCall(future)) {
+      log = new CallLog();
+      log.tryAddCall(future);
+      newLogs.add(log);
+      currentLog = log;
+    }
     startChecks();
   }
 
   private void startChecks() {
-    if (!running.get() && !newEntries.isEmpty() && running.compareAndSet(false, true)) {
+    if (!running.get() && !newLogs.isEmpty() && running.compareAndSet(false, true)) {
       try {
         executor.execute(this::runChecks);
       } catch (OutOfMemoryError e) {
@@ -77,22 +72,20 @@ final class CallWatchdog {
   }
 
   private void runChecks() {
-    var entries = new ArrayList<Entry>();
+    var logs = new ArrayList<CallLog>();
     try {
       for (boolean active = true; active; ) {
         LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
-        active = !entries.isEmpty() || !newEntries.isEmpty();
-        for (Entry entry; (entry = newEntries.poll()) != null; ) {
-          if (entry.future != null) {
-            entries.add(entry);
-          }
+        for (CallLog log; (log = newLogs.poll()) != null; ) {
+          logs.add(log);
         }
+        active = !logs.isEmpty();
         loopStack = null;
-        entries.removeIf(this::checkEntry);
+        logs.removeIf(log -> log.endCalls(this::checkCall));
       }
     } finally {
       running.set(false);
-      newEntries.addAll(entries);
+      newLogs.addAll(logs);
       startChecks();
     }
   }
@@ -101,21 +94,20 @@ final class CallWatchdog {
    * Returns whether the call has ended. After a pause of the whole process, the event loop gets one
    * interval to report the cause itself.
    */
-  private boolean checkEntry(Entry entry) {
-    ClientFuture<?> future = entry.future;
-    if (future == null || future.isDone()) {
+  private boolean checkCall(ClientFuture<?> future) {
+    if (future.isDone()) {
       return true;
     }
-    if (entry.overdue) {
-      FenceCacheException error = createError(entry);
+    if (future.overdue) {
+      FenceCacheException error = createError(future);
       executor.execute(() -> future.completeExceptionally(error));
       return true;
     }
-    entry.overdue = System.nanoTime() - entry.startedAtNanos > entry.timeoutNanos;
+    future.overdue = System.nanoTime() - future.startedAtNanos > future.timeoutNanos;
     return false;
   }
 
-  private FenceCacheException createError(Entry entry) {
+  private FenceCacheException createError(ClientFuture<?> future) {
     if (loopStack == null) {
       loopStack = new Throwable("stack of thread=" + eventLoopThread.getName());
       loopStack.setStackTrace(eventLoopThread.getStackTrace());
@@ -123,13 +115,13 @@ final class CallWatchdog {
     String message =
         "exceeded timeout_ms=%d: the client's event loop did not end the call; thread=%s has state=%s"
             .formatted(
-                TimeUnit.NANOSECONDS.toMillis(entry.timeoutNanos),
+                TimeUnit.NANOSECONDS.toMillis(future.timeoutNanos),
                 eventLoopThread.getName(),
                 eventLoopThread.getState());
     FenceCacheException error =
-        entry.requestId == null
+        future.requestId == null
             ? new UnavailableException(message)
-            : new CommitOutcomeUnknownException(message, entry.requestId);
+            : new CommitOutcomeUnknownException(message, future.requestId);
     error.initCause(loopStack);
     return error;
   }

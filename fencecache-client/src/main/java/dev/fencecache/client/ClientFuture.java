@@ -1,6 +1,7 @@
 package dev.fencecache.client;
 
 import dev.fencecache.client.exception.FenceCacheException;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -12,8 +13,15 @@ import org.jspecify.annotations.Nullable;
 class ClientFuture<T> extends CompletableFuture<T> {
   private final EventLoopGuard guard;
 
-  // A completion that misses this write only retains the result until the next check.
-  CallWatchdog.@Nullable Entry watchdogEntry;
+  // Set and read by the watchdog.
+  long startedAtNanos;
+  long timeoutNanos;
+  @Nullable UUID requestId;
+  boolean overdue;
+
+  // A completion that misses these writes only retains the result until the watchdog's next check.
+  private int logIndex;
+  private volatile @Nullable CallLog log;
 
   ClientFuture(EventLoopGuard guard) {
     this.guard = guard;
@@ -32,11 +40,17 @@ class ClientFuture<T> extends CompletableFuture<T> {
     }
   }
 
+  final void setLogElement(CallLog callLog, int index) {
+    logIndex = index;
+    log = callLog;
+  }
+
   /** Completes the future with the engine's result. */
   final void completeCall(T value) {
-    CallWatchdog.Entry entry = watchdogEntry;
-    if (entry != null) {
-      entry.future = null;
+    CallLog callLog = log;
+    if (callLog != null) {
+      log = null;
+      callLog.endCall(logIndex);
     }
     complete(value);
   }

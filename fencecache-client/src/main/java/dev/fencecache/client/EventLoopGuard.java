@@ -45,9 +45,7 @@ final class EventLoopGuard {
   <T> ClientFuture<T> enforceTimeout(
       ClientFuture<T> future, long timeoutNanos, @Nullable UUID requestId) {
     if (watchdog != null && !future.isDone()) {
-      var entry = new CallWatchdog.Entry(future, resolveTimeoutNanos(timeoutNanos), requestId);
-      future.watchdogEntry = entry;
-      watchdog.addEntry(entry);
+      watchdog.addCall(future, resolveTimeoutNanos(timeoutNanos), requestId);
     }
     return future;
   }
