@@ -12,7 +12,6 @@ import dev.fencecache.workload.log.RunClock;
 import dev.fencecache.workload.log.RunLogs;
 import dev.fencecache.workload.process.ManagedProcess;
 import dev.fencecache.workload.process.TargetResolver;
-import dev.fencecache.workload.system.MemoryBudget;
 import dev.fencecache.workload.traffic.Handover;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -35,7 +34,7 @@ final class GeneratorProcess implements ManagedProcess {
 
   private final ClusterDirectory directory;
   private final int clientIndex;
-  private final MemoryBudget memory;
+  private final List<String> heapOptions;
   private final ClientLog log;
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   private final List<ClientOutage> outages = new ArrayList<>();
@@ -50,11 +49,12 @@ final class GeneratorProcess implements ManagedProcess {
   private boolean finished;
 
   /** Starts the process, which connects and then waits for {@link #startLoad}. */
-  GeneratorProcess(ClusterDirectory directory, int clientIndex, MemoryBudget memory, RunLogs logs)
+  GeneratorProcess(
+      ClusterDirectory directory, int clientIndex, List<String> heapOptions, RunLogs logs)
       throws IOException {
     this.directory = directory;
     this.clientIndex = clientIndex;
-    this.memory = memory;
+    this.heapOptions = heapOptions;
     this.log = new ClientLog(logs.getClientLog(clientIndex));
     Files.createDirectories(directory.getLogFile(getId()).resolveSibling(""));
     launchProcess(false);
@@ -181,8 +181,6 @@ final class GeneratorProcess implements ManagedProcess {
   }
 
   private synchronized void launchProcess(boolean restarted) {
-    long liveBytes = 2 * memory.clientBytes();
-    long allocationBytes = (128L << 20) + Math.min(512L << 20, 4 * memory.clientBytes());
     // Only the collector and sizes that any application chooses; nothing tunes the client library.
     var jvmOptions =
         new ArrayList<>(
@@ -193,10 +191,8 @@ final class GeneratorProcess implements ManagedProcess {
                 "-XX:-UsePerfData",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+AlwaysPreTouch",
-                "-Xms" + (liveBytes + allocationBytes),
-                "-XX:SoftMaxHeapSize=" + (liveBytes + Math.max(384L << 20, allocationBytes)),
-                "-Xmx" + (liveBytes + (2L << 30)),
                 "-XX:+DisplayVMOutputToStderr"));
+    jvmOptions.addAll(heapOptions);
     Stream.of(System.getenv().getOrDefault(JVM_OPTIONS_VARIABLE, "").split(" ", -1))
         .filter(option -> !option.isEmpty())
         .forEach(jvmOptions::add);

@@ -75,7 +75,9 @@ final class LoadGroup implements AutoCloseable {
       }
     }
     for (int clientIndex : clientIndexes) {
-      generators.add(new GeneratorProcess(directory, clientIndex, plan.memory(), logs));
+      List<String> heapOptions =
+          GeneratorHeap.listJvmOptions(workload, clientIndex, plan.memory().clientBytes());
+      generators.add(new GeneratorProcess(directory, clientIndex, heapOptions, logs));
     }
     generators.forEach(generator -> generator.waitUntilReady(START_TIMEOUT));
     return Stream.concat(generators.stream(), gateways.stream()).toList();
