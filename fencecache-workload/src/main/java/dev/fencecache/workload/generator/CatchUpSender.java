@@ -4,6 +4,7 @@ import dev.fencecache.workload.traffic.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
@@ -12,12 +13,15 @@ import java.util.function.Consumer;
  */
 final class CatchUpSender {
   private static final long MIN_LATENESS_MICROS = 2000;
+  // The second thread can queue one more batch for each such part of the lateness.
+  private static final long LATENESS_PER_BATCH_MICROS = 10_000;
+  private static final int MAX_BATCH_COUNT = 16;
   private static final int BATCH_SIZE = 128;
 
   private final Executor executor;
   private final Consumer<Request> sender;
   private List<Request> batch = new ArrayList<>();
-  private volatile boolean busy;
+  private final AtomicInteger batchCount = new AtomicInteger();
 
   /** {@code sender} must be thread-safe. */
   CatchUpSender(Executor executor, Consumer<Request> sender) {
@@ -25,10 +29,11 @@ final class CatchUpSender {
     this.sender = sender;
   }
 
-  /** Takes {@code request} if it is an overdue read and the second thread is idle. */
+  /** Takes {@code request} if it is an overdue read and the second thread is keeping up. */
   boolean offerRequest(Request request, long nowMicros) {
-    if (nowMicros - request.scheduledMicros() < MIN_LATENESS_MICROS
-        || busy
+    long latenessMicros = nowMicros - request.scheduledMicros();
+    if (latenessMicros < MIN_LATENESS_MICROS
+        || batchCount.get() > Math.min(MAX_BATCH_COUNT, latenessMicros / LATENESS_PER_BATCH_MICROS)
         || !(request instanceof Request.Read)) {
       return false;
     }
@@ -46,17 +51,17 @@ final class CatchUpSender {
   }
 
   boolean isBusy() {
-    return busy;
+    return batchCount.get() > 0;
   }
 
   private void startBatch() {
     List<Request> requests = batch;
     batch = new ArrayList<>();
-    busy = true;
+    batchCount.incrementAndGet();
     executor.execute(
         () -> {
           requests.forEach(sender);
-          busy = false;
+          batchCount.decrementAndGet();
         });
   }
 }

@@ -42,7 +42,7 @@ public final class LoadGenerator {
   public static final String CALL_CPU_METRIC = "generator_call_cpu_nanos_total";
 
   // Reading a thread's CPU time is a system call.
-  private static final int CALLS_PER_CPU_SAMPLE = 64;
+  private static final int CALLS_PER_CPU_SAMPLE = 256;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   // A wake-up costs several times as much CPU as a request, so the requests that fall due within
@@ -176,13 +176,16 @@ public final class LoadGenerator {
   }
 
   private void sendSampledRequest(Request request, long startMicros) {
-    boolean sampled = request.scheduledMicros() % CALLS_PER_CPU_SAMPLE == 0;
-    long startCpuNanos = sampled ? THREADS.getCurrentThreadCpuTime() : 0;
-    sendRequest(request, startMicros);
-    if (sampled) {
-      callCpuCounter.add(
-          CALLS_PER_CPU_SAMPLE * (THREADS.getCurrentThreadCpuTime() - startCpuNanos));
+    if (request.scheduledMicros() % CALLS_PER_CPU_SAMPLE != 0) {
+      sendRequest(request, startMicros);
+      return;
     }
+    long previousCpuNanos = THREADS.getCurrentThreadCpuTime();
+    long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+    sendRequest(request, startMicros);
+    long callNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
+    long readingNanos = startCpuNanos - previousCpuNanos;
+    callCpuCounter.add(CALLS_PER_CPU_SAMPLE * Math.max(0, callNanos - readingNanos));
   }
 
   /** A client does not send the requests of its pause or of its handover afterwards. */

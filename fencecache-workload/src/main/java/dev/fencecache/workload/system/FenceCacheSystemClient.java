@@ -101,14 +101,16 @@ final class FenceCacheSystemClient implements SystemClient {
 
   private <T> void handleCompletion(
       CompletableFuture<T> future, ResultHandler handler, Consumer<T> successHandler) {
+    // whenComplete would wrap each refusal in an exception with a stack trace.
     var _ =
-        future.whenComplete(
+        future.handle(
             (result, error) -> {
               if (error == null) {
                 successHandler.accept(result);
               } else {
                 handler.onResult(classifyError(error), List.of());
               }
+              return null;
             });
   }
 
