@@ -58,7 +58,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClientEngine {
   // A wake-up and a packet cost many times as much as a read (journal/open-loop-batching.md).
   private static final Duration MAX_READ_DELAY = Duration.ofMillis(2);
-  private static final Duration MAX_COMMIT_DELAY = Duration.ofMillis(5);
+  private static final Duration MAX_COMMIT_DELAY = Duration.ofMillis(4);
 
   private final NodeContext context;
   private final Clock clock;
@@ -97,10 +97,12 @@ public final class ClientEngine {
         new NearCacheFeed(context, prober, router, nearCache, counters, settings.nearCache());
     commitTasks = new BackgroundQueue(context);
     commitOrder = new CommitOrder(context);
+    // Each expiry of a hedge delay would otherwise sort all timeouts too.
+    var timeouts = new DeadlineQueue(context);
     readScheduler =
         new OperationScheduler(
             context,
-            deadlines,
+            timeouts,
             prober,
             settings.timeout(),
             "max_pending_read_count",
@@ -108,11 +110,12 @@ public final class ClientEngine {
     commitScheduler =
         new OperationScheduler(
             context,
-            deadlines,
+            timeouts,
             prober,
             settings.timeout(),
             "max_pending_commit_bytes",
             settings.maxPendingCommitBytes());
+    context.getMetrics().registerGauge("shedding_reads", () -> readScheduler.isShedding() ? 1 : 0);
     var origins =
         new OriginReader(context, deadlines, prober, router, counters, cacheUpdater, nearCache);
     reader = new Reader(context, prober, readScheduler, rule, router, nearCache, origins, counters);

@@ -236,7 +236,10 @@ public final class CommitOperation extends Operation {
     // By Little's law, this is the time in which BATCH_SIZE commits arrive, or half of the latency.
     long delayNanos = primary.getLatencyNanos() * BATCH_SIZE / Math.max(2 * BATCH_SIZE, callCount);
     var call = new CommitCall(primary, attempt);
-    if (callCount < 2 || delayNanos < MIN_BATCH_DELAY_NANOS || byteCount > MAX_BATCHED_BYTES) {
+    if (callCount < 2
+        || scheduler.isPolling()
+        || delayNanos < MIN_BATCH_DELAY_NANOS
+        || byteCount > MAX_BATCHED_BYTES) {
       primary.sendCall(call);
     } else {
       primary.deferCall(call, Math.min(MAX_BATCH_DELAY_NANOS, delayNanos));
@@ -292,7 +295,7 @@ public final class CommitOperation extends Operation {
       for (int index = 0; index < transaction.writes().size(); index++) {
         Write write = transaction.writes().get(index);
         nearCache.applyWrite(write, index, reply.receipt());
-        session.raiseKeyFloor(write.key().getHash(), position, window);
+        session.raiseKeyFloor(write.key(), position, window);
       }
       long[] indirectKeyHashes = reply.receipt().indirectKeyHashes();
       if (indirectKeyHashes == null) {

@@ -37,6 +37,9 @@ final class KeyFloors {
   private long baseFloor;
   private long highestEntryPosition;
 
+  // The highest floor that was raised by hash alone, and so may be that of a prefix.
+  private long highestPrefixFloor;
+
   KeyFloors(long baseFloor, int maxEntryCount) {
     this.baseFloor = baseFloor;
     this.maxEntryCount = maxEntryCount;
@@ -44,9 +47,8 @@ final class KeyFloors {
 
   /** Returns the higher of the key's own floor and that of its prefix. */
   long getFloor(Key key) {
-    return highestEntryPosition <= baseFloor
-        ? baseFloor
-        : Math.max(getFloor(key.getHash()), getFloor(key.computePrefixHash()));
+    long floor = highestEntryPosition <= baseFloor ? baseFloor : getFloor(key.getHash());
+    return highestPrefixFloor <= floor ? floor : Math.max(floor, getFloor(key.computePrefixHash()));
   }
 
   /**
@@ -83,7 +85,8 @@ final class KeyFloors {
   long prefetchEntries(Key key) {
     return highestEntryPosition <= baseFloor
         ? 0
-        : prefetchEntry(key.getHash()) + prefetchEntry(key.computePrefixHash());
+        : prefetchEntry(key.getHash())
+            + (highestPrefixFloor <= baseFloor ? 0 : prefetchEntry(key.computePrefixHash()));
   }
 
   private long prefetchEntry(long keyHash) {
@@ -101,11 +104,21 @@ final class KeyFloors {
   }
 
   /**
-   * Raises a key's floor to at least {@code position}.
+   * Raises the floor of a key or prefix to at least {@code position}.
    *
    * @param stalenessFloor entries at or below it are no longer worth their memory
    */
   void raiseFloor(long keyHash, long position, long stalenessFloor) {
+    highestPrefixFloor = Math.max(highestPrefixFloor, position);
+    raiseEntry(keyHash, position, stalenessFloor);
+  }
+
+  /** The same for one key, which spares later reads the lookup of their prefix. */
+  void raiseFloor(Key key, long position, long stalenessFloor) {
+    raiseEntry(key.getHash(), position, stalenessFloor);
+  }
+
+  private void raiseEntry(long keyHash, long position, long stalenessFloor) {
     if (position <= stalenessFloor) {
       raiseBaseFloor(position);
     } else if (position > getFloor(keyHash)) {
@@ -130,27 +143,35 @@ final class KeyFloors {
   }
 
   private void dropEntriesThrough(long position) {
-    long[] oldTable = table;
-    int retainedCount = 0;
-    for (int index = 1; index < oldTable.length; index += 2) {
-      if (oldTable[index] <= position) {
-        raiseBaseFloor(oldTable[index]);
+    long[] retained = new long[2 * entryCount];
+    int retainedLength = 0;
+    for (int index = 0; index < table.length; index += 2) {
+      if (table[index + 1] <= position) {
+        raiseBaseFloor(table[index + 1]);
       } else {
-        retainedCount++;
+        retained[retainedLength++] = table[index];
+        retained[retainedLength++] = table[index + 1];
       }
     }
-    table = new long[2 * Math.max(MIN_CAPACITY, Integer.highestOneBit(retainedCount * 6))];
+    clearTable(2 * Math.max(MIN_CAPACITY, Integer.highestOneBit(retainedLength * 3)));
+    for (int index = 0; index < retainedLength; index += 2) {
+      putEntry(retained[index], retained[index + 1]);
+    }
+  }
+
+  /** Reuses the array if possible, because the collector would copy a new one several times. */
+  private void clearTable(int minLength) {
+    if (table.length == minLength || table.length == 2 * minLength) {
+      Arrays.fill(table, 0);
+    } else {
+      table = new long[minLength];
+    }
     indexMask = table.length - 2;
     filter =
         table.length < MIN_FILTERED_TABLE_LENGTH
             ? null
             : new long[table.length / TABLE_TO_FILTER_RATIO];
     entryCount = 0;
-    for (int index = 0; index < oldTable.length; index += 2) {
-      if (oldTable[index + 1] > position) {
-        putEntry(oldTable[index], oldTable[index + 1]);
-      }
-    }
   }
 
   private long findMedianPosition() {

@@ -65,7 +65,7 @@ public final class SessionState {
     try {
       acceptable = isAcceptable(answer, floors.getFloor(key), meetsEarlierFloor);
       if (acceptable) {
-        floors.raiseFloor(key.getHash(), answer.validFrom(), window.getOldestPosition());
+        floors.raiseFloor(key, answer.validFrom(), window.getOldestPosition());
       }
       return acceptable;
     } finally {
@@ -105,10 +105,23 @@ public final class SessionState {
    * floor}.
    */
   public void raiseKeyFloor(long keyHash, LogPosition floor, ProbeWindow window) {
+    raiseInHistory(
+        floor,
+        window,
+        () -> floors.raiseFloor(keyHash, floor.position(), window.getOldestPosition()));
+  }
+
+  /** The same for one key. */
+  public void raiseKeyFloor(Key key, LogPosition floor, ProbeWindow window) {
+    raiseInHistory(
+        floor, window, () -> floors.raiseFloor(key, floor.position(), window.getOldestPosition()));
+  }
+
+  private void raiseInHistory(LogPosition floor, ProbeWindow window, Runnable raise) {
     long stamp = lock.writeLock();
     try {
       if (historyId == window.historyId && window.lineage.containsPosition(floor)) {
-        floors.raiseFloor(keyHash, floor.position(), window.getOldestPosition());
+        raise.run();
       }
     } finally {
       lock.unlockWrite(stamp);

@@ -33,6 +33,7 @@ public final class OperationScheduler {
   final DeadlineQueue deadlines;
   final Prober prober;
   final long timeoutNanos;
+  private final ConcurrencyLimiter limiter;
   private final ArrayDeque<Operation> backlog = new ArrayDeque<>();
   // The first read of each key. Null unless a chunk of several operations is being started.
   private @Nullable Map<Key, Operation> chunkReads;
@@ -41,6 +42,7 @@ public final class OperationScheduler {
   private @Nullable OpenLoopDetector detector;
   private long pollIntervalNanos;
   private boolean pollScheduled;
+  private long nextPollNanos;
   private long newestCallNanos;
   private int quietPollCount;
 
@@ -56,6 +58,7 @@ public final class OperationScheduler {
     this.deadlines = deadlines;
     this.prober = prober;
     this.timeoutNanos = timeout.toNanos();
+    limiter = new ConcurrencyLimiter(deadlines.clock.readNanos());
     Runnable takeTask = this::takeOperations;
     this.queue = new SubmissionQueue(limitName, maxWeight, () -> context.execute(takeTask));
   }
@@ -75,6 +78,16 @@ public final class OperationScheduler {
         });
   }
 
+  /** Returns whether calls are being started in batches already. */
+  public boolean isPolling() {
+    return pollScheduled;
+  }
+
+  /** Returns whether an overload has limited the operations in progress. */
+  public boolean isShedding() {
+    return limiter.getLimit() != ConcurrencyLimiter.NO_LIMIT;
+  }
+
   public int getUnfinishedCount() {
     return unfinishedCount;
   }
@@ -89,6 +102,11 @@ public final class OperationScheduler {
   }
 
   void recordFinish(Operation operation) {
+    if (operation.isSheddable() && limiter.recordFinish(unfinishedCount)) {
+      limiter.recordLatency(
+          operation.startedAtNanos, deadlines.clock.readNanos(), queue.getRefusalCount());
+      queue.setConcurrencyLimit(limiter.getLimit());
+    }
     unfinishedCount--;
     queue.releaseWeight(operation.getWeight());
   }
@@ -126,9 +144,15 @@ public final class OperationScheduler {
    */
   private void pollQueue() {
     pollScheduled = false;
+    long pollDueNanos = nextPollNanos;
     long nowNanos = deadlines.clock.readNanos();
+    long previousCallNanos = newestCallNanos;
     takeOperations();
-    quietPollCount = nowNanos - newestCallNanos > pollIntervalNanos / 2 ? quietPollCount + 1 : 0;
+    // A poll without calls shows only that their thread has stalled.
+    if (newestCallNanos != previousCallNanos) {
+      quietPollCount =
+          pollDueNanos - newestCallNanos > pollIntervalNanos / 2 ? quietPollCount + 1 : 0;
+    }
     if (quietPollCount == MAX_QUIET_POLL_COUNT && detector != null) {
       quietPollCount = 0;
       detector.failTrial(nowNanos);
@@ -136,15 +160,24 @@ public final class OperationScheduler {
   }
 
   private void schedulePoll(OpenLoopDetector arrivals) {
-    arrivals.recordArrivals(queue.takeDelayableCallCount(), deadlines.clock.readNanos());
-    queue.setPolled(arrivals.isDelayAllowed());
-    if (arrivals.isDelayAllowed() && !pollScheduled) {
+    long nowNanos = deadlines.clock.readNanos();
+    arrivals.recordArrivals(queue.takeDelayableCallCount(), nowNanos);
+    // Callers with a fixed concurrency cause no shedding.
+    boolean polled = arrivals.isDelayAllowed() || isShedding();
+    queue.setPolled(polled);
+    if (polled && !pollScheduled) {
       pollScheduled = true;
-      context.schedule(pollIntervalNanos, this::pollQueue);
+      // At multiples of their intervals, the polls for reads and commits share a wake-up.
+      nextPollNanos = nowNanos + pollIntervalNanos - Math.floorMod(nowNanos, pollIntervalNanos);
+      context.schedule(nextPollNanos - nowNanos, this::pollQueue);
     }
   }
 
   private void takeOperations() {
+    if (isShedding()) {
+      limiter.expireLimit(deadlines.clock.readNanos());
+      queue.setConcurrencyLimit(limiter.getLimit());
+    }
     if (detector != null) {
       schedulePoll(detector);
     }

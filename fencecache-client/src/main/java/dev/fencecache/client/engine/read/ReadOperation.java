@@ -257,7 +257,7 @@ final class ReadOperation extends RoutedOperation {
 
   /** A read that has rejected an answer must send its own floor. */
   private boolean tryFollowLeader() {
-    ReadOperation leader = reader.leadingReads.get(key);
+    ReadOperation leader = reader.leadingReads.isEmpty() ? null : reader.leadingReads.get(key);
     if (leader == null || leading || rejectionCount > 0) {
       return false;
     }
@@ -382,6 +382,11 @@ final class ReadOperation extends RoutedOperation {
 
   private boolean isCacheable() {
     return !requirement.primaryOnly() && !router.isUncached(key);
+  }
+
+  @Override
+  protected boolean isSheddable() {
+    return true;
   }
 
   @Override
