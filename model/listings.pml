@@ -1,5 +1,6 @@
 /*
- * A paged listing over a join, which rounds maintain in an index table. See listing.sql, and
+ * A paged listing over a join, whose items are in an index table. A round here is a step together
+ * with the batch that a probe gets after it; listing_probes.pml separates them. See listing.sql, and
  * journal/listing-maintenance.md.
  *
  * Properties: a page that is served with validThrough equals the join's result in that batch. A

@@ -22,7 +22,7 @@ public final class CommitResult {
 
   /** Returns a position in the commit log at or after the commit's own. */
   public long getPosition() {
-    return receipt.position();
+    return receipt.indirectPosition();
   }
 
   /** Returns the id of the database history that the position and the versions belong to. */

@@ -49,6 +49,20 @@ class SessionTest {
     assertThat(cluster.readText(otherClient.resumeSession(token), "a")).isEqualTo("new");
   }
 
+  @Test
+  void stopsReusingEntryThatFenceShowsToBeOutdated() {
+    Session reader = client.openSession();
+    cluster.readText(reader, "a");
+    cluster.database.putRow("other", "value");
+    cluster.awaitResult(reader.observeDatabaseCommitsAsync());
+    assertThat(cluster.readText(reader, "a")).isEqualTo("old");
+
+    cluster.database.putRow("a", "new");
+    cluster.advanceMillis(500);
+
+    assertThat(cluster.readText(reader, "a")).isEqualTo("new");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void observesRecordedCommitBeforeNextRead(boolean isBatch) {

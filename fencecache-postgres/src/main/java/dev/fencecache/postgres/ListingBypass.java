@@ -1,81 +1,71 @@
 package dev.fencecache.postgres;
 
 import dev.fencecache.core.data.Limits;
+import dev.fencecache.postgres.RowQuery.Behind;
+import dev.fencecache.postgres.RowQuery.Result;
+import dev.fencecache.postgres.RowQuery.Untracked;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.CachedView;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
- * Computes the values of a listing that is behind by running its join, on the primary.
+ * Computes a value of a listing that is behind by running its join, on the primary.
  *
- * <p>No round invalidates such a value, so no cache may keep it. The read therefore records a write
+ * <p>No step invalidates such a value, so no cache may keep it. The read therefore records a write
  * of its key before it takes its snapshot. That gives the value a version of its own, and every
  * later probe a position beyond its {@code validThrough}. A second write after the snapshot makes
- * the next round append a batch, which includes all that the read has seen.
+ * the next round append a batch, which includes all that the read has seen. The value can be newer
+ * than the entries, so the caller then awaits the listing as a probe does.
  */
 final class ListingBypass {
-  /** No further key is started after this time, since other reads wait for the connection. */
-  private static final Duration MAX_DURATION = Duration.ofSeconds(1);
-
   private static final String BEGIN_SQL =
       wrapWrite("SELECT * FROM fencecache.begin_bypass(?, ?::uuid, ?)");
-  private static final String END_SQL = wrapWrite("SELECT fencecache.record_view_writes(?)");
+  private static final String END_SQL = wrapWrite("SELECT fencecache.record_view_write(?)");
+
+  /** Its result follows those of the settings and of {@code load_indexes}. */
+  private static final int VALUE_RESULT_INDEX = 2;
 
   private ListingBypass() {}
 
-  /**
-   * Returns the rows of those canonical {@code primaryKeys} that could be read in time. It has none
-   * on a standby, or if the listing is current.
-   */
-  static Map<String, Row> readRows(
-      Connection connection,
-      CachedView view,
-      String definitionId,
-      List<String> primaryKeys,
-      long maxBytes)
-      throws SQLException {
-    long deadlineNanos = System.nanoTime() + MAX_DURATION.toNanos();
-    var rows = new HashMap<String, Row>();
-    long byteCount = 0;
-    for (Row start :
-        queryUnlessBlocked(
-            connection,
-            BEGIN_SQL,
-            view.keyPrefix(),
-            definitionId,
-            primaryKeys.toArray(String[]::new))) {
-      if (System.nanoTime() - deadlineNanos > 0 || byteCount > maxBytes) {
-        break;
+  /** Returns {@link Untracked} if the listing has become current or has changed. */
+  static Result readValue(Connection connection, Behind target) throws SQLException {
+    CachedView view = target.view();
+    String key = view.keyPrefix() + target.primaryKey();
+    try {
+      List<Row> starts =
+          Sql.queryRows(connection, BEGIN_SQL, view.keyPrefix(), target.definitionId(), key);
+      if (starts.isEmpty()) {
+        return new Untracked(view);
       }
-      for (Row row : queryUnlessBlocked(connection, createRead(view, start))) {
-        byte[] value = row.findBytes("value");
-        byteCount += value == null ? 0 : value.length;
-        rows.put(start.getString("primary_key"), row);
+      Row row =
+          Sql.runStatements(connection, createRead(view, target.primaryKey(), starts.getFirst()))
+              .get(VALUE_RESULT_INDEX)
+              .getFirst();
+      Sql.runStatements(connection, END_SQL, key);
+      return RowQuery.decodeResult(view, row);
+    } catch (SQLException e) {
+      // A migration.
+      if (!Sql.hasState(e, "3F", "42", "55006")) {
+        throw e;
       }
+      Sql.runStatements(connection, "ROLLBACK");
+      return new Untracked(view);
     }
-    String[] keys = rows.keySet().stream().map(view.keyPrefix()::concat).toArray(String[]::new);
-    return keys.length == 0 || queryUnlessBlocked(connection, END_SQL, (Object) keys).isEmpty()
-        ? Map.of()
-        : rows;
   }
 
   /**
    * Its row has the columns of a {@link ReadStatement}. The key is a constant, so the planner can
    * choose the join's order by the size of its list.
    */
-  private static String createRead(CachedView view, Row start) {
-    String primaryKey = start.getString("primary_key");
+  private static String createRead(CachedView view, String primaryKey, Row start) {
     return Sql.wrapInTransaction(
         """
       SELECT fencecache.load_indexes(%1$s);
       SELECT substr(%2$s, 1, %3$s) AS value, %4$s::bigint AS history_id, %5$s::bigint AS position,
-             %6$s::bigint AS version, %7$s::text AS unsequenced_key, NULL::text AS delay,
+             %6$s::bigint AS version, %7$s::text AS unsequenced_key,
              NULL::text AS returned_key, false AS follows_history;
       SELECT fencecache.require_tracked_listing(%1$s, '%8$s')"""
             .formatted(
@@ -92,24 +82,6 @@ final class ListingBypass {
             "enable_bitmapscan=on",
             "lock_timeout=500ms",
             "statement_timeout=2s"));
-  }
-
-  /**
-   * Returns the result that follows the settings and {@code load_indexes}, or none on a timeout.
-   */
-  private static List<Row> queryUnlessBlocked(
-      Connection connection, String sql, Object... parameters) throws SQLException {
-    try {
-      List<List<Row>> results = Sql.runStatements(connection, sql, parameters);
-      return results.get(Math.min(2, results.size() - 1));
-    } catch (SQLException e) {
-      // The timeouts, a migration, or a key or row that the query rejects.
-      if (!Sql.hasState(e, "22", "3F", "42", "54", "55", "57014", "XX000")) {
-        throw e;
-      }
-      Sql.runStatements(connection, "ROLLBACK");
-      return List.of();
-    }
   }
 
   private static String wrapWrite(String statement) {

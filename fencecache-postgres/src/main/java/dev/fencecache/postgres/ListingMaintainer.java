@@ -1,132 +1,165 @@
 package dev.fencecache.postgres;
 
-import dev.fencecache.postgres.jdbc.Row;
-import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
-import java.sql.Connection;
-import java.sql.SQLException;
+import dev.fencecache.postgres.schema.CachedView;
+import dev.fencecache.postgres.schema.TableCatalog;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
- * Builds the listings that are behind their tables, in short transactions beside the rounds. It
- * runs no statement while all are current. See {@code listing.sql}. Confined to the event loop.
+ * Gives each outdated listing a {@link ListingWorker}, and lets callers wait until the listings
+ * reflect every earlier commit. Rounds only report which listings those are. See {@code
+ * listing.sql}. Confined to the event loop.
  */
 final class ListingMaintainer {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ListingMaintainer.class);
-  private static final int MIN_ROW_COUNT = 4;
-  private static final int MAX_ROW_COUNT = 4000;
+  /** A caller that needs this many steps of a listing has it suspended. */
+  private static final int MAX_STEP_COUNT = 3;
 
-  private static final String STATE_QUERY =
-      Sql.wrapInTransaction(
-          "SELECT key_prefix, state, problem FROM fencecache.listing WHERE state <> 'current'",
-          "lock_timeout=1s");
-  private static final String ADVANCE_SQL =
-      wrapStatement("SELECT fencecache.advance_listing(?, ?) AS has_advanced");
-  private static final String PROBLEM_SQL =
-      wrapStatement("SELECT fencecache.record_listing_problem(?, ?)");
-
-  /** What remains after one step of each listing, from the least urgent to the most. */
-  private enum Progress {
-    COMPLETE,
-    STALLED,
-    ADVANCING,
-    NEEDS_ROUND
-  }
-
+  private final NodeContext context;
   private final SqlExecutor executor;
   private final Sequencer sequencer;
+  private final Map<String, ListingWorker> workersByPrefix = new HashMap<>();
 
-  /** The smaller steps of the listings whose steps have timed out. */
-  private final Map<String, Integer> rowCountsByPrefix = new ConcurrentHashMap<>();
+  // These bound the connections at any number of listings. No probe waits for a build's turn.
+  private final TaskLimiter awaitedLimiter = new TaskLimiter(4);
+  private final TaskLimiter behindLimiter = new TaskLimiter(2);
 
-  private boolean mayBeBehind;
-  private boolean isRunning;
-
-  ListingMaintainer(SqlExecutor executor, Sequencer sequencer) {
+  ListingMaintainer(NodeContext context, SqlExecutor executor, Sequencer sequencer) {
+    this.context = context;
     this.executor = executor;
     this.sequencer = sequencer;
   }
 
-  /** A listing falls behind only in a round that invalidates all of its keys. */
-  void onPrefixInvalidation() {
-    mayBeBehind = true;
-    resumeSteps();
+  /** Follows each successful round. */
+  void resumeWorkers() {
+    Sequencer.OutdatedListings listings = sequencer.getOutdatedListings();
+    workersByPrefix.values().removeIf(ListingWorker::isUnused);
+    listings.pendingPrefixes().forEach(prefix -> getWorker(prefix).onPendingChanges());
+    listings.behindPrefixes().forEach(prefix -> getWorker(prefix).onBehind());
   }
 
-  /** Retries the steps that have failed. */
-  void resumeSteps() {
-    if (mayBeBehind && !isRunning) {
-      mayBeBehind = false;
-      isRunning = true;
-      executor.submitTask(this::runSteps, this::finishSteps, _ -> finishSteps(Progress.STALLED));
-    }
+  /**
+   * Runs {@code successHandler} after a round that starts after this call. At that round's position
+   * each listing that {@code prefixFilter} accepts is behind, or reflects every write that is
+   * visible now and every time that has fallen due.
+   */
+  void awaitListings(
+      Predicate<String> prefixFilter, Runnable successHandler, Consumer<String> failureHandler) {
+    // A listing that the last round found pending would probably make the first round useless.
+    new Barrier(prefixFilter, successHandler, failureHandler).awaitSteps();
   }
 
-  private void finishSteps(Progress progress) {
-    mayBeBehind |= progress != Progress.COMPLETE;
-    if (progress == Progress.NEEDS_ROUND) {
-      sequencer.awaitSequencing(
-          () -> false, () -> finishSteps(Progress.ADVANCING), _ -> finishSteps(Progress.STALLED));
+  /** Passes on {@code receipt} with a position at which the listings reflect its commit. */
+  void coverListings(
+      Receipt receipt,
+      TableCatalog catalog,
+      Consumer<Receipt> successHandler,
+      Consumer<String> failureHandler) {
+    long[] hashes = receipt.indirectKeyHashes();
+    Predicate<String> isAffected =
+        prefix ->
+            hashes == null
+                || LongStream.of(hashes)
+                    .anyMatch(Long.valueOf(Key.of(prefix).computePrefixHash())::equals);
+    if (hashes != null
+        && (hashes.length == 0
+            || catalog.definitions().stream()
+                .noneMatch(
+                    definition ->
+                        definition instanceof CachedView view
+                            && view.listing() != null
+                            && isAffected.test(view.keyPrefix())))) {
+      successHandler.accept(receipt);
       return;
     }
-    isRunning = false;
-    if (progress != Progress.STALLED) {
-      resumeSteps();
-    }
+    awaitListings(
+        isAffected,
+        () -> {
+          LogPosition head = sequencer.getLog().getHead();
+          if (head.historyId() == receipt.historyId()) {
+            successHandler.accept(receipt.withIndirectPosition(head.position()));
+          } else {
+            failureHandler.accept("PostgreSQL started a new history during the commit");
+          }
+        },
+        failureHandler);
   }
 
-  /** Runs on a JDBC thread. */
-  private Progress runSteps(Connection connection) throws SQLException {
-    List<Row> listings = Sql.queryRows(connection, STATE_QUERY);
-    rowCountsByPrefix
-        .keySet()
-        .retainAll(listings.stream().map(listing -> listing.getString("key_prefix")).toList());
-    Progress progress = Progress.COMPLETE;
-    for (Row listing : listings) {
-      Progress next =
-          listing.getString("state").equals("ready")
-              ? Progress.NEEDS_ROUND
-              : runStep(connection, listing);
-      progress = next.compareTo(progress) > 0 ? next : progress;
-    }
-    return progress;
+  private ListingWorker getWorker(String prefix) {
+    return workersByPrefix.computeIfAbsent(
+        prefix, _ -> new ListingWorker(context, executor, awaitedLimiter, behindLimiter, prefix));
   }
 
-  private Progress runStep(Connection connection, Row listing) throws SQLException {
-    String prefix = listing.getString("key_prefix");
-    int rowCount = rowCountsByPrefix.getOrDefault(prefix, MAX_ROW_COUNT);
-    try {
-      return Sql.queryRow(connection, ADVANCE_SQL, prefix, rowCount).isTrue("has_advanced")
-          ? Progress.ADVANCING
-          : Progress.STALLED;
-    } catch (SQLException e) {
-      Sql.runStatements(connection, "ROLLBACK");
-      if (Sql.hasState(e, "57014")) {
-        rowCountsByPrefix.put(prefix, Math.max(MIN_ROW_COUNT, rowCount / 8));
+  /** Alternates steps and rounds until a round finds no listing pending that has had no step. */
+  private final class Barrier {
+    private final Predicate<String> prefixFilter;
+    private final Runnable successHandler;
+    private final Consumer<String> failureHandler;
+
+    /** Has the listings whose step started after the call. A new history can lack that step. */
+    private final Map<String, Long> stepHistoryIdsByPrefix = new HashMap<>();
+
+    private final Map<String, Integer> stepCountsByPrefix = new HashMap<>();
+    private int awaitedStepCount;
+
+    Barrier(
+        Predicate<String> prefixFilter, Runnable successHandler, Consumer<String> failureHandler) {
+      this.prefixFilter = prefixFilter;
+      this.successHandler = successHandler;
+      this.failureHandler = failureHandler;
+    }
+
+    void awaitSteps() {
+      List<String> prefixes = listUncoveredPrefixes();
+      for (String prefix : prefixes) {
+        if (stepCountsByPrefix.merge(prefix, 1, Integer::sum) > 2 * MAX_STEP_COUNT) {
+          failureHandler.accept("keys=" + prefix + "* can be neither updated nor invalidated");
+          return;
+        }
       }
-      String problem = Sql.describeFailure(e);
-      Sql.runStatements(connection, PROBLEM_SQL, prefix, problem);
-      if (!problem.equals(listing.findString("problem"))) {
-        LOGGER.warn(
-            "The update of keys={}* failed and will be retried: {}",
-            prefix,
-            problem.replaceAll("\\p{Cc}", "?"));
+      awaitedStepCount = prefixes.size();
+      if (prefixes.isEmpty()) {
+        awaitRound();
       }
-      return Progress.STALLED;
+      for (String prefix : prefixes) {
+        getWorker(prefix)
+            .awaitStep(
+                /* isOverdue= */ stepCountsByPrefix.getOrDefault(prefix, 0) > MAX_STEP_COUNT,
+                historyId -> {
+                  stepHistoryIdsByPrefix.put(prefix, historyId);
+                  if (--awaitedStepCount == 0) {
+                    awaitRound();
+                  }
+                });
+      }
     }
-  }
 
-  /** The lock timeout is below {@code deadlock_timeout}, so no migration is aborted for a step. */
-  private static String wrapStatement(String statement) {
-    return Sql.wrapInTransaction(
-        statement,
-        "lock_timeout=200ms",
-        "statement_timeout=10s",
-        "synchronous_commit=off",
-        "fencecache.is_own_write=on");
+    private void awaitRound() {
+      sequencer.awaitRound(
+          () -> {
+            if (listUncoveredPrefixes().isEmpty()) {
+              successHandler.run();
+            } else {
+              awaitSteps();
+            }
+          },
+          failureHandler);
+    }
+
+    private List<String> listUncoveredPrefixes() {
+      Long historyId = sequencer.getLog().getHead().historyId();
+      return sequencer.getOutdatedListings().pendingPrefixes().stream()
+          .filter(prefixFilter)
+          .filter(prefix -> !historyId.equals(stepHistoryIdsByPrefix.get(prefix)))
+          .toList();
+    }
   }
 }

@@ -132,13 +132,13 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     replication = new ReplicationTracker(context.getClock(), this::startBarrier);
     executor = new SqlExecutor(instance.url(), SOCKET_TIMEOUT, context);
     sequencer = new Sequencer(context, executor, new RoundListener());
-    reader = new RowReader(context, executor, sequencer, catalogCache);
+    listingMaintainer = new ListingMaintainer(context, executor, sequencer);
+    reader = new RowReader(context, executor, sequencer, listingMaintainer, catalogCache);
     commitQueue = new CommitQueue(context, executor, catalogCache, settings.requestRetention());
     reservedCommitQueue =
         new CommitQueue(context, executor, catalogCache, settings.requestRetention());
     tableMonitor = new TableMonitor(context, executor);
     permitDrawer = new PermitDrawer(executor, sequencer);
-    listingMaintainer = new ListingMaintainer(executor, sequencer);
     cleaner = new LogCleaner(executor, catalogCache, settings);
   }
 
@@ -221,11 +221,14 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
 
   @Override
   public void probe(Callback<LogPosition> callback) {
-    awaitRound(
-        () ->
-            awaitDecision(
-                machine::decideProbe, () -> callback.onSuccess(head), callback::onFailure),
-        callback);
+    if (checkPrimary(callback)) {
+      listingMaintainer.awaitListings(
+          _ -> true,
+          () ->
+              awaitDecision(
+                  machine::decideProbe, () -> callback.onSuccess(head), callback::onFailure),
+          createFailureHandler(callback));
+    }
   }
 
   @Override
@@ -343,7 +346,12 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   }
 
   private void acknowledgeCommit(Receipt receipt, Callback<Receipt> callback) {
-    awaitDurability(() -> callback.onSuccess(receipt), createUnknownOutcomeCallback(callback));
+    Callback<Receipt> unknownOutcome = createUnknownOutcomeCallback(callback);
+    listingMaintainer.coverListings(
+        receipt,
+        catalogCache.getCatalog(),
+        covered -> awaitDurability(() -> callback.onSuccess(covered), unknownOutcome),
+        createFailureHandler(unknownOutcome));
   }
 
   private Callback<Receipt> createUnknownOutcomeCallback(Callback<Receipt> callback) {
@@ -551,7 +559,6 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     if (isPrimary()) {
       replication.startBarrierIfNeeded();
       tableMonitor.pollTables(sequencer.getLog());
-      listingMaintainer.resumeSteps();
       Outbox outbox = getOutbox();
       long expiredPosition = findRetainedPosition(OUTBOX_RETENTION);
       outbox.truncateThrough(
@@ -569,15 +576,11 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     @Override
     public void onNewLog(LogPosition checkpoint) {
       replication.onNewLog(checkpoint);
-      listingMaintainer.onPrefixInvalidation();
     }
 
     @Override
     public void onPage(Page page) {
       replication.onPage(page.end().position(), page.keys(), !page.prefixes().isEmpty());
-      if (!page.prefixes().isEmpty()) {
-        listingMaintainer.onPrefixInvalidation();
-      }
     }
 
     @Override
@@ -597,6 +600,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
       head = sequencer.getLog().getHead();
       replication.onRound(head, status);
       cleaner.foldFrequentKeys(sequencer.getLog());
+      listingMaintainer.resumeWorkers();
       applyDecision();
       context.execute(replication::startBarrierIfNeeded);
     }

@@ -50,6 +50,7 @@ final class ReadStatement {
       """
       SELECT w.index, w.value, w.total_bytes, head.history_id, head.position, v.unsequenced_id,
              CASE WHEN w.primary_key IS NOT NULL THEN head.delay END AS delay,
+             CASE WHEN head.delay IS NOT NULL THEN w.primary_key END AS primary_key,
              CASE WHEN v.unsequenced_id IS NOT NULL THEN head.key_prefix || w.primary_key END AS unsequenced_key,
              CASE WHEN v.unsequenced_id IS NOT NULL AND NOT pg_is_in_recovery()
                   THEN NOT (SELECT fencecache.has_current_history()) ELSE false END AS follows_history,

@@ -52,8 +52,20 @@ final class RowQuery {
   /** The key has no version yet, as after a change to its definition or tables. Read it again. */
   record Untracked(Definition definition) implements Result {}
 
-  /** The statement timed out, usually while it waited for a lock, or a listing is behind. */
+  /** The statement timed out, usually while it waited for a lock. */
   record Blocked(Definition definition, String detail) implements Result {}
+
+  /** The listing's entries are not served, for the reason {@code delay}. */
+  record Behind(CachedView view, String definitionId, String primaryKey, String delay)
+      implements Result {
+    Key key() {
+      return Key.of(view.keyPrefix() + primaryKey);
+    }
+
+    Blocked block(String cause) {
+      return new Blocked(view, "%s %s; %s".formatted(view.describeName(), delay, cause));
+    }
+  }
 
   /** The key cannot be served until someone changes the database. */
   record Refused(@Nullable Definition definition, ErrorCode code, String detail)
@@ -147,12 +159,12 @@ final class RowQuery {
     var results = new HashMap<Key, Result>();
     for (var entry : primaryKeysByDefinition.entrySet()) {
       var remaining =
-          queryOrBypass(
+          queryKeys(
                   connection,
                   catalog,
                   entry.getKey(),
                   new ArrayList<>(entry.getValue().values()),
-                  maxBytes)
+                  new ByteBudget(maxBytes))
               .iterator();
       for (Key key : entry.getValue().keySet()) {
         if (!remaining.hasNext()) {
@@ -196,43 +208,6 @@ final class RowQuery {
       results.putAll(readRows(connection, sortedKeys, maxBytes));
     }
     return results;
-  }
-
-  /** Like {@link #queryKeys}. An isolated query runs the join of a listing that is behind. */
-  private List<Result> queryOrBypass(
-      Connection connection,
-      TableCatalog catalog,
-      Definition definition,
-      List<@Nullable String> primaryKeys,
-      long maxBytes)
-      throws SQLException {
-    List<Result> results =
-        queryKeys(connection, catalog, definition, primaryKeys, new ByteBudget(maxBytes));
-    if (!isIsolated
-        || !(definition instanceof CachedView view && view.listing() != null)
-        || results.stream().noneMatch(Blocked.class::isInstance)) {
-      return results;
-    }
-    Map<String, Row> rows =
-        ListingBypass.readRows(
-            connection,
-            view,
-            catalog.definitionId(),
-            primaryKeys.stream().limit(results.size()).filter(Objects::nonNull).toList(),
-            maxBytes);
-    if (rows.isEmpty()) {
-      // The listing can have become current.
-      return queryKeys(connection, catalog, definition, primaryKeys, new ByteBudget(maxBytes));
-    }
-    return IntStream.range(0, results.size())
-        .mapToObj(
-            index -> {
-              Row row = rows.get(primaryKeys.get(index));
-              return row == null
-                  ? results.get(index)
-                  : decodeResult(view, view.hasTemplates(), row);
-            })
-        .toList();
   }
 
   /** Returns a result per primary key, until {@code budget} is exceeded. */
@@ -413,11 +388,18 @@ final class RowQuery {
     }
     budget.remainingBytes -=
         rows.stream().mapToLong(row -> row.getLong("total_bytes")).max().orElseThrow();
-    boolean isTemplate = definition instanceof CachedView view && view.hasTemplates();
     keepReturnedKeys(connection, definition, rows);
     var results = new Result[rows.size()];
-    rows.forEach(
-        row -> results[(int) row.getLong("index") - 1] = decodeResult(definition, isTemplate, row));
+    for (Row row : rows) {
+      results[(int) row.getLong("index") - 1] =
+          definition instanceof CachedView view && !row.isNull("delay")
+              ? new Behind(
+                  view,
+                  catalog.definitionId(),
+                  row.getString("primary_key"),
+                  row.getString("delay"))
+              : decodeResult(definition, row);
+    }
     return List.of(results);
   }
 
@@ -459,10 +441,7 @@ final class RowQuery {
                 .formatted(definition.keyPrefix(), problem));
   }
 
-  private static Result decodeResult(Definition definition, boolean isTemplate, Row row) {
-    if (!row.isNull("delay")) {
-      return new Blocked(definition, definition.describeName() + " " + row.getString("delay"));
-    }
+  static Result decodeResult(Definition definition, Row row) {
     // A write that follows the end of a history gets its version from the next one.
     if (hasReturnedKey(definition, row) || row.isTrue("follows_history")) {
       return new Untracked(definition);
@@ -472,7 +451,10 @@ final class RowQuery {
     if (isEmptyList(definition, value)) {
       version = EMPTY_LIST_VERSION;
     }
-    if (value != null && isTemplate && value.length <= Limits.MAX_VALUE_BYTES) {
+    if (value != null
+        && definition instanceof CachedView view
+        && view.hasTemplates()
+        && value.length <= Limits.MAX_VALUE_BYTES) {
       try {
         value = TemplateEncoder.encodeTemplate(value);
       } catch (IllegalArgumentException e) {

@@ -10,6 +10,7 @@ import dev.fencecache.core.database.ReadLimit;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Timer;
 import dev.fencecache.postgres.BatchLog.SequencedWrite;
+import dev.fencecache.postgres.RowQuery.Behind;
 import dev.fencecache.postgres.RowQuery.Blocked;
 import dev.fencecache.postgres.RowQuery.Refused;
 import dev.fencecache.postgres.RowQuery.Result;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -97,6 +99,8 @@ final class RowReader {
   private final NodeContext context;
   private final SqlExecutor executor;
   private final Sequencer sequencer;
+  private final ListingMaintainer listingMaintainer;
+  private final BypassQueue bypassQueue;
   private final CatalogCache catalogCache;
   private final ReadQueue sharedQueue;
   private final RowQuery isolatedQuery;
@@ -105,11 +109,17 @@ final class RowReader {
   private long unsettledBytes;
 
   RowReader(
-      NodeContext context, SqlExecutor executor, Sequencer sequencer, CatalogCache catalogCache) {
+      NodeContext context,
+      SqlExecutor executor,
+      Sequencer sequencer,
+      ListingMaintainer listingMaintainer,
+      CatalogCache catalogCache) {
     this.context = context;
     this.executor = executor;
     this.sequencer = sequencer;
+    this.listingMaintainer = listingMaintainer;
     this.catalogCache = catalogCache;
+    bypassQueue = new BypassQueue(context.getClock(), executor);
     refusals = new RecentRefusals(context.getClock());
     sharedQueue =
         new ReadQueue(
@@ -213,7 +223,9 @@ final class RowReader {
         return;
       }
     }
-    if (read.isPrimary) {
+    if (read.isPrimary && results.stream().anyMatch(Behind.class::isInstance)) {
+      bypassListings(read, results);
+    } else if (read.isPrimary) {
       awaitPositions(read, results);
     } else {
       // A standby can show a write long before the primary does, so its position has no bound.
@@ -223,6 +235,30 @@ final class RowReader {
           result -> answers.add(result instanceof Sequenced(Answer answer) ? answer : null));
       read.callback.onSuccess(answers);
     }
+  }
+
+  private void bypassListings(Read read, List<Result> results) {
+    var prefixes = new HashSet<String>();
+    for (Result result : results) {
+      if (result instanceof Behind target) {
+        prefixes.add(target.view().keyPrefix());
+        countEvent("postgres_listing_bypasses_total", target.view());
+      }
+    }
+    bypassQueue.completeResults(
+        results,
+        completed -> {
+          for (Result result : completed) {
+            if (result instanceof Blocked blocked) {
+              failBlockedRead(read, blocked);
+              return;
+            }
+          }
+          listingMaintainer.awaitListings(
+              prefixes::contains,
+              () -> completePrimaryRead(read, completed),
+              detail -> read.fail(ErrorCode.UNAVAILABLE, detail));
+        });
   }
 
   private void awaitPositions(Read read, List<Result> results) {
@@ -297,7 +333,8 @@ final class RowReader {
           read.fail(refused.code(), refused.detail());
           return;
         }
-        case Blocked _ -> throw new IllegalStateException("result=" + result + " was not handled");
+        case Blocked _, Behind _ ->
+            throw new IllegalStateException("result=" + result + " was not handled");
       }
     }
     read.callback.onSuccess(answers);
@@ -514,7 +551,9 @@ final class RowReader {
         return results;
       }
       for (Result result : results) {
-        if (!(result instanceof Sequenced || result instanceof Unsequenced)) {
+        if (!(result instanceof Sequenced
+            || result instanceof Unsequenced
+            || result instanceof Behind)) {
           return Collections.nCopies(read.keys.size(), result);
         }
       }

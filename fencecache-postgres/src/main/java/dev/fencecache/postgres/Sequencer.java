@@ -40,7 +40,9 @@ final class Sequencer {
   // A send to a lost origin blocks, so no transaction that reads pages holds the log's lock.
   private static final String ROUND_SQL =
       Sql.wrapInTransaction(
-              "SELECT position FROM fencecache.append_batch(?, ?, ?, ?::xid8[])", "lock_timeout=1s")
+              "SELECT listings.* FROM fencecache.list_outdated_listings() listings,"
+                  + " fencecache.append_batch(?, ?, ?, ?::xid8[])",
+              "lock_timeout=1s")
           + ";"
           + Sql.wrapInSnapshot(
               "SELECT id FROM fencecache.history; SELECT * FROM fencecache.read_pages(?, ?);"
@@ -78,18 +80,23 @@ final class Sequencer {
     void onRoundFailure(SQLException exception);
   }
 
+  /** The result of {@code fencecache.list_outdated_listings}, from before a batch's snapshot. */
+  record OutdatedListings(List<String> pendingPrefixes, List<String> behindPrefixes) {}
+
   /**
    * The outcome of a round.
    *
    * @param pages follow the cursor of {@code newLog}, or of the current log if that is null
    * @param idleState that of {@code fencecache.get_idle_state} before the round, if it was read
+   * @param listings null if the round was skipped
    */
   private record Round(
       @Nullable BatchLog newLog,
       long headPosition,
       List<Page> pages,
       PrimaryStatus status,
-      @Nullable String idleState) {}
+      @Nullable String idleState,
+      @Nullable OutdatedListings listings) {}
 
   private record Waiter(
       long roundNumber,
@@ -116,6 +123,7 @@ final class Sequencer {
   /** This history's latest transactions that cannot have changed the catalog. */
   private final ArrayDeque<String> harmlessIds = new ArrayDeque<>();
 
+  private OutdatedListings outdatedListings = new OutdatedListings(List.of(), List.of());
   private boolean wasRoundSkipped;
   private boolean isRoundPending;
   private long roundNumber;
@@ -130,6 +138,10 @@ final class Sequencer {
 
   BatchLog getLog() {
     return log;
+  }
+
+  OutdatedListings getOutdatedListings() {
+    return outdatedListings;
   }
 
   /** Returns whether the last round found that no transaction had ended since the previous one. */
@@ -248,7 +260,12 @@ final class Sequencer {
     String state = rows.isEmpty() ? null : rows.getFirst().findString("idle_state");
     return state != null && state.equals(knownState)
         ? new Round(
-            null, knownHead.position(), List.of(), PrimaryStatus.decodeRow(rows.getFirst()), state)
+            null,
+            knownHead.position(),
+            List.of(),
+            PrimaryStatus.decodeRow(rows.getFirst()),
+            state,
+            null)
         : runRound(connection, knownHead, cursor, state, "{}");
   }
 
@@ -270,6 +287,7 @@ final class Sequencer {
             ids,
             cursor.position(),
             cursor.lastWrite());
+    Row listings = results.get(APPEND_RESULT_COUNT - 1).getFirst();
     results = results.subList(APPEND_RESULT_COUNT, results.size());
     Row head = results.get(3).getFirst();
     BatchLog newLog = null;
@@ -290,7 +308,9 @@ final class Sequencer {
         head.getLong("position"),
         results.get(2).stream().map(Page::decodeRow).toList(),
         PrimaryStatus.decodeRow(results.getLast().getFirst()),
-        earlierState);
+        earlierState,
+        new OutdatedListings(
+            listings.getStrings("pending_prefixes"), listings.getStrings("behind_prefixes")));
   }
 
   private static Lineage decodeLineage(Row history) {
@@ -322,6 +342,9 @@ final class Sequencer {
     isIdle = round.newLog == null && round.pages.isEmpty();
     wasRoundSkipped = round.idleState != null && round.idleState.equals(idleState);
     idleState = isIdle ? round.idleState : null;
+    if (round.listings != null) {
+      outdatedListings = round.listings;
+    }
     if (round.newLog != null) {
       log = round.newLog;
       harmlessIds.clear();

@@ -80,6 +80,14 @@ class ListingDifferentialIT extends PostgresFixture {
           "INSERT INTO review VALUES (ID, DIGIT, TIME)",
           "DELETE FROM review WHERE product_id = ID");
 
+  /** Changes enough roots of every view for a step with helpers, and leaves no row. */
+  private static final String MANY_ROOTS_SQL =
+      """
+      INSERT INTO product (id) SELECT 1000 * (1 + pg_backend_pid() % 100000) + id FROM generate_series(1, 110) id;
+      INSERT INTO link SELECT id, 1 FROM product WHERE id > 1000;
+      DELETE FROM link WHERE product_id > 1000; DELETE FROM product WHERE id > 1000
+      """;
+
   /** What happens to the database or the origin between two phases of writes. */
   private enum Fault {
     NONE,
@@ -90,7 +98,8 @@ class ListingDifferentialIT extends PostgresFixture {
     ORIGIN_RESTART,
     SERVER_CRASH,
     FAILOVER,
-    REDEFINITION
+    REDEFINITION,
+    SHARED_STEPS
   }
 
   /** The number of commits so far, and the time. */
@@ -189,7 +198,8 @@ class ListingDifferentialIT extends PostgresFixture {
       var writers = new ArrayList<Future<?>>();
       for (int index = 0; index < WRITER_COUNT; index++) {
         var writerRandom = new Random(random.nextLong());
-        writers.add(threads.submit(() -> runWriter(writerRandom, isLocking.getAndSet(false))));
+        writers.add(
+            threads.submit(() -> runWriter(writerRandom, isLocking.getAndSet(false), fault)));
       }
       while (!writers.stream().allMatch(Future::isDone)) {
         readAllKeys();
@@ -202,7 +212,7 @@ class ListingDifferentialIT extends PostgresFixture {
 
   private void injectFault(Fault fault, Random random) throws Exception {
     switch (fault) {
-      case NONE, TABLE_LOCK -> {}
+      case NONE, TABLE_LOCK, SHARED_STEPS -> {}
       case LARGE_EDIT ->
           runSql(
               """
@@ -251,7 +261,7 @@ class ListingDifferentialIT extends PostgresFixture {
     }
   }
 
-  private Void runWriter(Random random, boolean locksTable) throws SQLException {
+  private Void runWriter(Random random, boolean locksTable, Fault fault) throws SQLException {
     try (Connection session = primary.openConnection()) {
       for (int index = 0; index < TRANSACTIONS_PER_PHASE; index++) {
         try {
@@ -263,6 +273,9 @@ class ListingDifferentialIT extends PostgresFixture {
           for (int remainingCount = random.nextInt(4); remainingCount >= 0; remainingCount--) {
             String write = fillValues(WRITES.get(random.nextInt(WRITES.size())), random);
             Sql.runStatements(session, write + "; SELECT pg_sleep(0.01)");
+          }
+          if (fault == Fault.SHARED_STEPS) {
+            Sql.runStatements(session, MANY_ROOTS_SQL);
           }
           commitTransaction(session);
         } catch (SQLException e) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The pages of a listing, and the rounds that maintain them. */
+/** The pages of a listing, and their maintenance. */
 class ListingIT extends ListingFixture {
   private TestOrigin origin;
 
@@ -77,15 +77,17 @@ class ListingIT extends ListingFixture {
   }
 
   @Test
-  void invalidatesPageInBatchOfCommit() {
+  void invalidatesPageByIndirectPositionOfCommit() {
     LogPosition start = origin.probe();
 
     Receipt receipt = origin.commit(TestOrigin.createWrite("offer:1:1", "{\"price\": 11}"));
 
+    origin.probe();
     assertThat(origin.readOutbox(start).records())
         .filteredOn(record -> record.key().equals(Key.of("listing:7:1:1")))
         .singleElement()
-        .matches(record -> record.position() <= receipt.position());
+        .as("invalidation that the receipt covers")
+        .matches(record -> record.position() <= receipt.indirectPosition());
     assertThat(readExpanded(origin, "listing:7:1:1")).contains("\"price\":11");
   }
 
@@ -271,6 +273,7 @@ class ListingIT extends ListingFixture {
       assertThat(answer.validThrough()).isBetween(start.position(), answer.validFrom() - 1);
       assertThat(
               listListingInvalidations(new LogPosition(start.historyId(), answer.validThrough())))
+          .as("writes of a bypass")
           .containsExactly("listing:7:1:1", "listing:7:1:1");
       previous = answer;
     }
@@ -312,7 +315,7 @@ class ListingIT extends ListingFixture {
         """
         UPDATE offer SET published_at = '2999-01-01Z' WHERE product_id = 1; DELETE FROM fencecache.listing_change;
         UPDATE fencecache.%s SET stable_from = '2999-01-01Z' WHERE root = '1:7';
-        UPDATE fencecache.listing SET stable_from = '2999-01-01Z'
+        UPDATE fencecache.listing_progress SET stable_from = '2999-01-01Z'
         """
             .formatted(table));
 

@@ -222,6 +222,7 @@ final class OriginMessageCodec {
       out.writeList(
           LongStream.of(receipt.indirectKeyHashes()).boxed().toList(), WireWriter::writeLong);
     }
+    out.writeLong(receipt.indirectPosition());
   }
 
   private static Receipt readReceipt(WireReader in) {
@@ -235,6 +236,7 @@ final class OriginMessageCodec {
             ? in.readList(Receipt.MAX_INDIRECT_KEY_COUNT, WireReader::readLong).stream()
                 .mapToLong(Long::longValue)
                 .toArray()
-            : null);
+            : null,
+        in.readLong());
   }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param indirectKeyHashes has the hash of each other key that the commit wrote, through a view,
  *     trigger or cascade, and of each view key that can show a written row, for which {@link
  *     Key#computePrefixHash} may stand; null if that can be any key
+ * @param indirectPosition from which those keys reflect the commit; at or after {@code position}
  */
 public record Receipt(
     long historyId,
@@ -20,7 +21,8 @@ public record Receipt(
     boolean exact,
     long[] versions,
     long[] slotSequences,
-    long @Nullable [] indirectKeyHashes) {
+    long @Nullable [] indirectKeyHashes,
+    long indirectPosition) {
   public static final int MAX_INDIRECT_KEY_COUNT = 1000;
   private static final long[] NO_KEY_HASHES = new long[0];
 
@@ -28,6 +30,22 @@ public record Receipt(
   public Receipt(
       long historyId, long position, boolean exact, long[] versions, long[] slotSequences) {
     this(historyId, position, exact, versions, slotSequences, NO_KEY_HASHES);
+  }
+
+  /** Creates the receipt of a commit whose indirect keys are written together with its rows. */
+  public Receipt(
+      long historyId,
+      long position,
+      boolean exact,
+      long[] versions,
+      long[] slotSequences,
+      long @Nullable [] indirectKeyHashes) {
+    this(historyId, position, exact, versions, slotSequences, indirectKeyHashes, position);
+  }
+
+  public Receipt withIndirectPosition(long laterPosition) {
+    return new Receipt(
+        historyId, position, exact, versions, slotSequences, indirectKeyHashes, laterPosition);
   }
 
   /** Returns the invalidation for {@code write}, the transaction's write at {@code index}. */

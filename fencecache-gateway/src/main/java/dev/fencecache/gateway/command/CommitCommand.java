@@ -216,7 +216,7 @@ public final class CommitCommand extends Command {
       // The next token must cover this one, and a repeated permit gets an earlier receipt.
       queue.getFloor().observePosition(tokenFloor.historyId(), tokenFloor.position());
     }
-    queue.getFloor().observePosition(newReceipt.historyId(), newReceipt.position());
+    queue.getFloor().observePosition(newReceipt.historyId(), newReceipt.indirectPosition());
     receipt = newReceipt;
     state = State.COMMITTED;
     queue.advance();

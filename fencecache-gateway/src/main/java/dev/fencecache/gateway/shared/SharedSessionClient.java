@@ -161,7 +161,7 @@ public final class SharedSessionClient implements ClusterClient {
         indirectKeyHashes == null
             ? null
             : LongStream.concat(keyHashes, LongStream.of(indirectKeyHashes)).toArray(),
-        new LogPosition(receipt.historyId(), receipt.position()),
+        new LogPosition(receipt.historyId(), receipt.indirectPosition()),
         () -> callback.onResult(receipt),
         error -> {
           var unknown =

@@ -182,14 +182,23 @@ public final class Sql {
     return createTransaction(isolationLevel.toSql() + "; " + lockStatements, statements);
   }
 
+  /** Returns the start of {@link #wrapInTransaction}, for a transaction of several round trips. */
+  public static String beginTransaction(String... settings) {
+    return createBeginning("READ COMMITTED", settings);
+  }
+
   private static String createTransaction(
       String isolationLevel, String statements, String... settings) {
+    return "%s; %s; COMMIT".formatted(createBeginning(isolationLevel, settings), statements);
+  }
+
+  private static String createBeginning(String isolationLevel, String... settings) {
     String setCalls =
         Stream.concat(PLANNER_SETTINGS.stream(), Stream.of(settings))
             .map(setting -> "pg_catalog.set_config('" + setting.replace("=", "', '") + "', true)")
             .collect(Collectors.joining(", "));
-    return "BEGIN ISOLATION LEVEL %s; SELECT pg_catalog.concat(%s, %s); %s; COMMIT"
-        .formatted(isolationLevel, OWN_SETTING_CALLS, setCalls, statements);
+    return "BEGIN ISOLATION LEVEL %s; SELECT pg_catalog.concat(%s, %s)"
+        .formatted(isolationLevel, OWN_SETTING_CALLS, setCalls);
   }
 
   public static String quoteIdentifier(String name) {

@@ -59,22 +59,18 @@ final class EntryTable {
   }
 
   String createDefinition() {
-    String clockIndexes =
-        """
+    return """
+        CREATE TABLE %1$s (
+          root text COLLATE "C" NOT NULL, key text COLLATE "C", key_hash smallint NOT NULL, item bytea NOT NULL,
+          item_digest bytea NOT NULL, stable_from timestamptz, stable_until timestamptz%2$s
+        ) WITH (vacuum_truncate = off, autovacuum_vacuum_scale_factor = 0.02);
+        ALTER TABLE %1$s REPLICA IDENTITY FULL;
+        CREATE INDEX ON %1$s (root);
+        CREATE INDEX ON %1$s (%3$s) INCLUDE (root);
         CREATE INDEX ON %1$s (stable_from) WHERE stable_from IS NOT NULL;
         CREATE INDEX ON %1$s (stable_until) WHERE stable_until IS NOT NULL;
-        """;
-    return ("""
-            CREATE TABLE %1$s (
-              root text COLLATE "C" NOT NULL, key text COLLATE "C", item bytea NOT NULL, item_digest bytea NOT NULL,
-              stable_from timestamptz, stable_until timestamptz%2$s
-            ) WITH (vacuum_truncate = off, autovacuum_vacuum_scale_factor = 0.02);
-            ALTER TABLE %1$s REPLICA IDENTITY FULL;
-            CREATE INDEX ON %1$s (root);
-            CREATE INDEX ON %1$s (%3$s) INCLUDE (root);
-            SELECT fencecache.guard_listing_table('%1$s', 'AFTER INSERT OR UPDATE OR DELETE OR TRUNCATE', 'record');
-            """
-            + (view.usesClock() ? clockIndexes : ""))
+        SELECT fencecache.guard_listing_table('%1$s', 'AFTER INSERT OR UPDATE OR DELETE OR TRUNCATE', 'record');
+        """
         .formatted(toSql(), joinSortColumns(this::formatSortType), createOrder());
   }
 
@@ -85,7 +81,7 @@ final class EntryTable {
     return """
         SELECT fencecache.digest_pages(string_agg(item_digest, ''), %s) AS page_digests,
                (array_agg(root))[%s] AS last_root
-          FROM (%s) e HAVING fencecache.check_deadline(deadline)"""
+          FROM (%s) e"""
         .formatted(getPageSize(), itemCount, createScan("item_digest, root", "c.key", itemCount));
   }
 

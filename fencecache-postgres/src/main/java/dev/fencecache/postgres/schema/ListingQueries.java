@@ -24,6 +24,9 @@ import java.util.stream.Stream;
  * the number of changed rows, whatever the planner's statistics say.
  */
 final class ListingQueries {
+  /** The hash of an entry's list, which also an entry without a key has. It fits a smallint. */
+  static final String KEY_HASH = "(hashtext(k.key COLLATE \"C\") & 32767)";
+
   /** With a key of the greatest length, this many 4-byte characters fit into one index row. */
   private static final int MAX_SORT_CHARACTER_COUNT = 320;
 
@@ -76,8 +79,7 @@ final class ListingQueries {
       sql.append(
           """
           UNION ALL SELECT %s COLLATE "C"
-                FROM (SELECT * FROM (SELECT DISTINCT key FROM change WHERE source_index = %s OFFSET 0) c
-                       WHERE fencecache.check_deadline(deadline) OFFSET 0) w (primary_key),
+                FROM (SELECT DISTINCT key FROM change WHERE source_index = %s OFFSET 0) w (primary_key),
                      %s
                WHERE %s
           """
@@ -98,6 +100,7 @@ final class ListingQueries {
                 "w.primary_key",
                 "CASE WHEN %s THEN k.key END"
                     .formatted(Filter.createCondition(streamFilters(/* dependsOnClock= */ true))),
+                KEY_HASH,
                 "i.item",
                 "substr(sha256(i.item), 1, 16)",
                 createStableBound("greatest", "max", "<="),

@@ -31,9 +31,10 @@ final class ListingScripts {
         definitions,
         scripts ->
             """
-            DROP FUNCTION IF EXISTS %1$s;
+            DROP FUNCTION IF EXISTS %1$s, %1$s_begin;
             DROP TABLE IF EXISTS %1$s;
             DELETE FROM fencecache.listing_change WHERE key_prefix = %2$s;
+            DELETE FROM fencecache.listing_progress WHERE key_prefix = %2$s;
             DELETE FROM fencecache.listing_summary WHERE starts_with(key, %2$s);
             """
                 .formatted(scripts.table.toSql(), scripts.quotePrefix()));
@@ -64,24 +65,30 @@ final class ListingScripts {
         .collect(Collectors.joining());
   }
 
-  /** The settings make items print as other views do, and keep every plan an index scan. */
   private String createListing() {
     return table.createDefinition()
+        + createFunction("_begin", "listing-begin-template.sql")
+        + createFunction("", "listing-template.sql")
         + """
-        CREATE FUNCTION %s(
-          INOUT listing fencecache.listing, previous_snapshot pg_snapshot, max_row_count integer,
-          deadline timestamptz)
+        INSERT INTO fencecache.listing VALUES (%1$s, '%2$s');
+        INSERT INTO fencecache.listing_progress VALUES (0, NULL, NULL, %1$s, '1:1:');
+        """
+            .formatted(quotePrefix(), table.getName());
+  }
+
+  /** The settings make items print as other views do, and keep every plan an index scan. */
+  private String createFunction(String nameSuffix, String templateName) {
+    return """
+        CREATE FUNCTION %s%s(INOUT step fencecache.listing_step)
         LANGUAGE plpgsql SET TimeZone = UTC SET IntervalStyle = iso_8601 SET bytea_output = hex
         SET extra_float_digits = 1 SET enable_sort = on SET enable_seqscan = off SET enable_bitmapscan = off
         SET enable_tidscan = on SET enable_memoize = off SET jit = off SET work_mem = '32MB'
         SET plan_cache_mode = force_generic_plan AS %s;
-        INSERT INTO fencecache.listing VALUES (%s, '%s');
         """
-            .formatted(
-                table.toSql(), Scripts.quoteBody(createBody()), quotePrefix(), table.getName());
+        .formatted(table.toSql(), nameSuffix, Scripts.quoteBody(createBody(templateName)));
   }
 
-  private String createBody() {
+  private String createBody(String templateName) {
     var queries = new ListingQueries(view, listing);
     Map<String, Object> values =
         Map.ofEntries(
@@ -90,18 +97,27 @@ final class ListingScripts {
             entry("entryOrder", table.createOrder()),
             entry("pageScan", table.createPageScan()),
             entry("isPaged", listing.paging() != null),
-            entry("usesClock", view.usesClock()),
+            entry("keyHash", ListingQueries.KEY_HASH),
             entry("maxKeyBytes", Limits.MAX_KEY_BYTES),
             entry("sourceTables", queries.joinTableNames()),
             entry("collationTest", queries.createCollationTest(table.toSql())),
             entry("firstRoots", queries.createRootScan(/* hasCursor= */ false)),
             entry("nextRoots", queries.createRootScan(/* hasCursor= */ true)),
             entry("rootLookup", queries.createRootLookup()),
-            entry("joinedRoots", queries.createJoinedRoots()),
+            entry(
+                "reachedRoots",
+                fillTemplate(
+                    "listing-roots-template.sql",
+                    Map.of(
+                        "entryTable", table.toSql(), "joinedRoots", queries.createJoinedRoots()))),
             entry("entryFields", queries.createEntryFields()),
             entry("entrySource", queries.createEntrySource()));
+    return fillTemplate(templateName, values);
+  }
+
+  private static String fillTemplate(String templateName, Map<String, Object> values) {
     return PLACEHOLDER
-        .matcher(SchemaFiles.readFile("listing-template.sql"))
+        .matcher(SchemaFiles.readFile(templateName))
         .replaceAll(match -> Matcher.quoteReplacement(String.valueOf(values.get(match.group(1)))));
   }
 

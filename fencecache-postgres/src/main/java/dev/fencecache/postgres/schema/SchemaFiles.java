@@ -103,7 +103,8 @@ final class SchemaFiles {
             .map(match -> match.group(1));
     return Stream.concat(names, FORMER_FUNCTIONS.stream())
         .collect(
-            Collectors.joining("|", "^fencecache[.]((record|listing)_[0-9a-f]{32}|", ")([(]|$)"));
+            Collectors.joining(
+                "|", "^fencecache[.]((record|listing)_[0-9a-f]{32}(_begin)?|", ")([(]|$)"));
   }
 
   private static String readResource(String fileName) {

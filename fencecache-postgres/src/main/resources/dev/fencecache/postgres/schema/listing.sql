@@ -1,14 +1,19 @@
 -- A listing is a view whose keys or values do not follow from the written row alone, as with a join.
 -- Its items are stored in an entry table, and each entry belongs to one root: a row of the view's own
--- table. Triggers append to listing_change, and a round recomputes the affected roots in the
--- transaction of its batch. See listing-template.sql and model/listings.pml.
+-- table. Triggers append to listing_change. A step recomputes the affected roots and records a write
+-- of each changed page, as any writer of a view does. No round runs a step or waits for one. Probes
+-- do, unless the listing is behind. See ListingMaintainer.java and model/listings.pml.
 --
---   current     -> catching_up  a round cannot apply the changes, or invalidates the view
---   catching_up -> ready        few changes remain
---   ready       -> current      a round has applied all of them; or else back to catching_up
+--   Behind, and left by steps:
 --   catching_up -> pruning      its tables have unrecorded changes; removes the roots that are gone
 --   catching_up -> clearing     its entries can have been altered too; removes all of them
 --   pruning, clearing -> scanning -> catching_up    recomputes every root, and stores what differs
+--   catching_up -> awaited      few changes remain
+--
+--   Awaited by probes:
+--   awaited -> ready            a step has applied every change, and so all that probes did not await
+--   ready   -> current          by a round
+--   any     -> catching_up      by a round, after a request or when it invalidates the view
 --
 -- Only the entries of a current listing are served, and otherwise see begin_bypass. A round that enters
 -- or leaves that state invalidates every key.
@@ -25,34 +30,52 @@ RETURNS SETOF tid LANGUAGE sql STABLE AS $$
    WHERE key_prefix = prefix AND transaction_id >= pg_snapshot_xmax(previous_snapshot)
 $$;
 
-CREATE OR REPLACE FUNCTION fencecache.is_due(listing fencecache.listing) RETURNS boolean LANGUAGE sql AS $$
-  SELECT listing.state = 'ready' OR (listing.state = 'current' AND coalesce(
-    clock_timestamp() < listing.stable_from OR clock_timestamp() >= listing.stable_until, false))
+CREATE OR REPLACE FUNCTION fencecache.is_awaited(state text) RETURNS boolean LANGUAGE sql IMMUTABLE AS $$
+  SELECT state IN ('awaited', 'ready', 'current')
 $$;
+
+CREATE OR REPLACE FUNCTION fencecache.list_listing_requests(prefix text) RETURNS SETOF text LANGUAGE sql STABLE AS $$
+  SELECT key FROM fencecache.listing_change WHERE key_prefix = prefix AND transaction_id = '0'
+$$;
+
+-- Returns the listings that need a step. A probe's round calls it before it takes its snapshot, which
+-- then has the steps that the other listings needed, or else invalidates them.
+CREATE OR REPLACE FUNCTION fencecache.list_outdated_listings(OUT pending_prefixes text[], OUT behind_prefixes text[])
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  SELECT coalesce(array_agg(key_prefix) FILTER (WHERE NOT is_behind), '{}'),
+         coalesce(array_agg(key_prefix) FILTER (WHERE is_behind), '{}')
+    INTO pending_prefixes, behind_prefixes
+    FROM (SELECT key_prefix, state, NOT fencecache.is_awaited(state) OR EXISTS (
+                   SELECT FROM fencecache.list_listing_requests(key_prefix) OFFSET 0) AS is_behind
+            FROM fencecache.listing OFFSET 0) l
+   WHERE is_behind OR state = 'awaited' OR (
+           SELECT clock_timestamp() < stable_from OR clock_timestamp() >= stable_until
+                  OR EXISTS (SELECT FROM fencecache.list_listing_changes(l.key_prefix, snapshot) OFFSET 0)
+             FROM fencecache.listing_progress WHERE key_prefix = l.key_prefix ORDER BY step_number DESC LIMIT 1);
+END $$;
 
 -- Whether a round is needed although nothing has committed.
 CREATE OR REPLACE FUNCTION fencecache.has_due_listing() RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN EXISTS (SELECT FROM fencecache.listing l WHERE fencecache.is_due(l));
+  RETURN EXISTS (SELECT FROM fencecache.listing WHERE state = 'ready')
+         OR (fencecache.list_outdated_listings()).pending_prefixes <> '{}';
 END $$;
-
-CREATE OR REPLACE FUNCTION fencecache.has_rebuild_request(prefix text) RETURNS boolean LANGUAGE sql STABLE AS $$
-  SELECT EXISTS (SELECT FROM fencecache.listing_change WHERE key_prefix = prefix AND transaction_id = '0')
-$$;
 
 -- An insert waits for no step that holds the listing's row.
 CREATE OR REPLACE FUNCTION fencecache.request_rebuild(prefix text, first_state text) RETURNS void LANGUAGE sql AS $$
   INSERT INTO fencecache.listing_change VALUES ('0', 0, prefix, first_state);
-  UPDATE fencecache.listing SET state = 'catching_up' WHERE key_prefix = prefix AND state IN ('ready', 'current');
+  UPDATE fencecache.listing SET state = 'catching_up' WHERE key_prefix = prefix AND fencecache.is_awaited(state);
 $$;
 
--- Ends a refresh that the row limit does not bound, as after an index was dropped.
-CREATE OR REPLACE FUNCTION fencecache.check_deadline(deadline timestamptz) RETURNS boolean LANGUAGE plpgsql AS $$
+-- The most roots that a probe waits for.
+CREATE OR REPLACE FUNCTION fencecache.get_max_awaited_row_count() RETURNS integer
+LANGUAGE sql IMMUTABLE AS 'SELECT 4000';
+
+CREATE OR REPLACE FUNCTION fencecache.reject_large_change() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  IF clock_timestamp() > deadline THEN
-    RAISE program_limit_exceeded USING MESSAGE = 'its update exceeded the timeout of a round';
-  END IF;
-  RETURN true;
+  RAISE program_limit_exceeded USING MESSAGE = format(
+    'more than row_count=%s rows changed', fencecache.get_max_awaited_row_count());
 END $$;
 
 -- Returns the digest of each page, given the 16-byte digests of the items in order.
@@ -79,82 +102,145 @@ BEGIN
   END IF;
 END $$;
 
--- Runs one step of the listing's state, and stores the next state.
-CREATE OR REPLACE FUNCTION fencecache.refresh_listing(
-  listing fencecache.listing, previous_snapshot pg_snapshot, max_row_count integer, deadline timestamptz)
-RETURNS void LANGUAGE plpgsql AS $$
+-- Runs statement, which calls a listing's generated function with step. Returns its result.
+CREATE OR REPLACE FUNCTION fencecache.call_listing_function(statement text, INOUT step fencecache.listing_step)
+LANGUAGE plpgsql AS $$
 DECLARE
-  statement CONSTANT text := format('SELECT * FROM fencecache.%I($1, $2, $3, $4)', listing.refresh_function);
-  setting_name CONSTANT text := 'fencecache.' || listing.refresh_function;
-  planned_id CONSTANT uuid := (
-    SELECT fingerprint_id FROM fencecache.cached_table WHERE key_prefix = listing.key_prefix);
-  refreshed fencecache.listing;
+  setting_name CONSTANT text := 'fencecache.' || step.refresh_function;
+  planned_id CONSTANT uuid := (SELECT fingerprint_id FROM fencecache.cached_table WHERE key_prefix = step.key_prefix);
 BEGIN
   -- A plan holds the ids of enum labels, and no change to an enum invalidates it. An error undoes the
   -- setting, so a retry repeats this block.
   IF current_setting(setting_name, true) IS DISTINCT FROM planned_id::text THEN
-    PERFORM fencecache.require_tracked_listing(listing.key_prefix, planned_id);
+    PERFORM fencecache.require_tracked_listing(step.key_prefix, planned_id);
     DISCARD PLANS;
     PERFORM set_config(setting_name, planned_id::text, false);
   END IF;
   BEGIN
-    EXECUTE statement INTO refreshed USING listing, previous_snapshot, max_row_count, deadline;
+    EXECUTE format(statement, step.refresh_function) INTO step USING step;
   EXCEPTION WHEN syntax_error_or_access_rule_violation THEN
-    PERFORM fencecache.load_indexes(listing.key_prefix);
-    EXECUTE statement INTO refreshed USING listing, previous_snapshot, max_row_count, deadline;
+    PERFORM fencecache.load_indexes(step.key_prefix);
+    EXECUTE format(statement, step.refresh_function) INTO step USING step;
   END;
-  -- The step holds its tables' locks, so a migration that it has seen cannot have been undone.
-  PERFORM fencecache.require_tracked_listing(listing.key_prefix, planned_id);
-  UPDATE fencecache.listing l
-     SET (state, root_cursor, problem, stable_from, stable_until) =
-         (refreshed.state, refreshed.root_cursor, NULL, refreshed.stable_from, refreshed.stable_until)
-   WHERE key_prefix = listing.key_prefix AND (l IS DISTINCT FROM refreshed OR problem IS NOT NULL);
+  -- The call holds its tables' locks, so a migration that it has seen cannot have been undone.
+  PERFORM fencecache.require_tracked_listing(step.key_prefix, planned_id);
 END $$;
 
--- Returns the snapshot with this transaction as committed, so that its outbox rows are in the batch.
-CREATE OR REPLACE FUNCTION fencecache.include_own_writes(snapshot pg_snapshot) RETURNS pg_snapshot
-LANGUAGE sql AS $$
-  SELECT CASE WHEN own_id < end_id THEN snapshot ELSE concat(
-           pg_snapshot_xmin(snapshot), ':', own_id + 1, ':', array_to_string(ARRAY(
-             SELECT pg_snapshot_xip(snapshot)::text::bigint
-             UNION ALL SELECT generate_series(end_id, own_id - 1) ORDER BY 1), ','))::pg_snapshot END
-    FROM (SELECT pg_current_xact_id()::text::bigint, pg_snapshot_xmax(snapshot)::text::bigint) ids (own_id, end_id)
-$$;
+-- Waits for the running helpers of a listing, and keeps others from starting until the transaction ends.
+CREATE OR REPLACE FUNCTION fencecache.exclude_listing_helpers(prefix text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pg_advisory_xact_lock('fencecache.listing_summary'::regclass::integer, hashtext(prefix));
+END $$;
 
--- Returns the batch appended with the invalidations of the listings. Afterwards each current listing
--- reflects one snapshot that includes appended.snapshot. The caller holds the log's lock.
-CREATE OR REPLACE FUNCTION fencecache.maintain_listings(
-  INOUT appended fencecache.batch, previous_snapshot pg_snapshot) LANGUAGE plpgsql AS $$
+-- Takes a listing's next changes or roots, at most about chunk_size while it is behind. The same
+-- transaction then has each share applied, and calls end_listing_step. Returns no row if no step can run.
+CREATE OR REPLACE FUNCTION fencecache.begin_listing_step(prefix text, chunk_size integer)
+RETURNS SETOF fencecache.listing_step LANGUAGE plpgsql AS $$
 DECLARE
-  max_row_count CONSTANT integer := 4000;
-  deadline CONSTANT timestamptz := clock_timestamp() + '1 s';
-  listing fencecache.listing;
+  min_share_row_count CONSTANT integer := 50;
+  step fencecache.listing_step;
+  first_states text[];
+BEGIN
+  PERFORM pg_advisory_xact_lock('fencecache.listing_progress'::regclass::integer, hashtext(prefix));
+  -- A helper of a failed step can still be running. The rollback releases the lock.
+  BEGIN
+    PERFORM fencecache.exclude_listing_helpers(prefix);
+    RAISE transaction_rollback;
+  EXCEPTION WHEN transaction_rollback THEN
+    NULL;
+  END;
+  SELECT key_prefix, refresh_function, state, root_cursor, (SELECT id FROM fencecache.history)
+    INTO step.key_prefix, step.refresh_function, step.state, step.root_cursor, step.history_id
+    FROM fencecache.listing WHERE key_prefix = prefix AND fencecache.has_current_history();
+  IF NOT FOUND THEN
+    RETURN;
+  ELSIF fencecache.is_awaited(step.state) THEN
+    SELECT snapshot, fencecache.get_max_awaited_row_count() + 1 INTO step.snapshot, step.chunk_size
+      FROM fencecache.listing_progress WHERE key_prefix = prefix ORDER BY step_number DESC LIMIT 1;
+  ELSE
+    PERFORM FROM fencecache.listing WHERE key_prefix = prefix AND state = step.state FOR UPDATE SKIP LOCKED;
+    IF NOT FOUND THEN
+      RETURN;
+    END IF;
+    WITH request AS (
+      DELETE FROM fencecache.listing_change WHERE key_prefix = prefix AND transaction_id = '0' RETURNING *)
+    SELECT array_agg(key) INTO first_states FROM request WHERE source_index = 0;
+    IF first_states IS NOT NULL THEN
+      step.state := CASE WHEN 'clearing' = ANY (first_states || step.state) THEN 'clearing' ELSE 'pruning' END;
+      step.root_cursor := NULL;
+    END IF;
+    step.chunk_size := chunk_size;
+  END IF;
+  step.transaction_id := pg_current_xact_id();
+  step := fencecache.call_listing_function('SELECT * FROM fencecache.%s_begin($1)', step);
+  step.share_count := least(1 + cardinality(step.roots) / min_share_row_count,
+                            1 + current_setting('max_parallel_maintenance_workers')::integer);
+  RETURN NEXT step;
+END $$;
+
+-- Updates the lists of one share. A helper commits that before the step's own transaction does. The
+-- changes remain if that one fails, and applying them again is harmless.
+CREATE OR REPLACE FUNCTION fencecache.apply_listing_share(step fencecache.listing_step, share_index integer)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF step.transaction_id IS DISTINCT FROM pg_current_xact_id_if_assigned() THEN
+    PERFORM pg_advisory_xact_lock_shared('fencecache.listing_summary'::regclass::integer, hashtext(step.key_prefix));
+    IF NOT (fencecache.has_current_history() AND step.history_id = (SELECT id FROM fencecache.history)
+            AND pg_xact_status(step.transaction_id) = 'in progress') THEN
+      RAISE transaction_rollback USING MESSAGE = 'the step has ended before its helper started';
+    END IF;
+  END IF;
+  step.share_index := share_index;
+  PERFORM fencecache.call_listing_function('SELECT * FROM fencecache.%s($1)', step) WHERE step.roots <> '{}';
+END $$;
+
+CREATE OR REPLACE FUNCTION fencecache.end_listing_step(step fencecache.listing_step) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  progress fencecache.listing_progress;
+BEGIN
+  IF fencecache.is_awaited(step.state) THEN
+    SELECT * INTO progress FROM fencecache.listing_progress
+     WHERE key_prefix = step.key_prefix ORDER BY step_number DESC LIMIT 1;
+    DELETE FROM fencecache.listing_progress WHERE key_prefix = step.key_prefix AND step_number = progress.step_number;
+    EXECUTE format('SELECT max(stable_from), min(stable_until) FROM fencecache.%I', step.refresh_function)
+       INTO progress.stable_from, progress.stable_until;
+    INSERT INTO fencecache.listing_progress VALUES (
+      progress.step_number + 1, progress.stable_from, progress.stable_until, step.key_prefix, coalesce(step.snapshot, '1:1:'));
+  END IF;
+  IF step.snapshot IS NULL THEN
+    UPDATE fencecache.listing SET (state, root_cursor, problem) = (step.state, step.root_cursor, NULL)
+     WHERE key_prefix = step.key_prefix;
+  ELSIF step.state = 'awaited' THEN
+    UPDATE fencecache.listing SET state = 'ready' WHERE key_prefix = step.key_prefix AND state = 'awaited';
+  END IF;
+END $$;
+
+-- Returns the batch appended with the listings that enter or leave the state current. The caller holds
+-- the log's lock.
+CREATE OR REPLACE FUNCTION fencecache.maintain_listings(INOUT appended fencecache.batch) LANGUAGE plpgsql AS $$
+DECLARE
+  listing record;
   cause text;
 BEGIN
-  FOR listing IN SELECT * FROM fencecache.listing l
-                  WHERE appended.is_every_key OR key_prefix = ANY (appended.changed_prefixes) OR fencecache.is_due(l)
-                     OR (state = 'current' AND EXISTS (
-                           SELECT FROM fencecache.list_listing_changes(key_prefix, previous_snapshot) OFFSET 0))
+  FOR listing IN
+    SELECT * FROM (SELECT key_prefix, state, appended.is_every_key OR key_prefix = ANY (appended.changed_prefixes) AS is_changed,
+                          (SELECT min(key) FROM fencecache.list_listing_requests(key_prefix) key) AS request
+                     FROM fencecache.listing OFFSET 0) l
+     WHERE is_changed OR state = 'ready' OR (request IS NOT NULL AND fencecache.is_awaited(state))
   LOOP
-    IF appended.is_every_key OR listing.key_prefix = ANY (appended.changed_prefixes)
-       OR (listing.state = 'ready' AND fencecache.has_rebuild_request(listing.key_prefix)) THEN
+    cause := NULL;
+    IF listing.is_changed THEN
       PERFORM fencecache.request_rebuild(
         listing.key_prefix, CASE WHEN appended.is_every_key THEN 'clearing' ELSE 'pruning' END);
-      CONTINUE;
-    END IF;
-    BEGIN
-      IF listing.state = 'ready' AND NOT fencecache.try_lock_version_offset(listing.key_prefix, true) THEN
-        CONTINUE;
-      END IF;
-      PERFORM fencecache.refresh_listing(
-        listing, CASE listing.state WHEN 'current' THEN previous_snapshot ELSE '1:1:' END, max_row_count, deadline);
-      appended.snapshot := fencecache.include_own_writes(appended.snapshot);
-      -- A failover that loses this round must also lose the values that are read after it.
-      cause := CASE listing.state WHEN 'ready' THEN 'the view is up to date again' END;
-    EXCEPTION WHEN OTHERS THEN
+    ELSIF listing.request IS NOT NULL THEN
       UPDATE fencecache.listing l SET state = 'catching_up' WHERE key_prefix = listing.key_prefix;
-      cause := CASE listing.state WHEN 'current' THEN 'the view is behind: ' || SQLERRM END;
-    END;
+      cause := CASE listing.state WHEN 'current' THEN 'the view is behind: ' || listing.request END;
+    ELSIF fencecache.try_lock_version_offset(listing.key_prefix, true) THEN
+      UPDATE fencecache.listing l SET state = 'current' WHERE key_prefix = listing.key_prefix;
+      -- A failover that loses this round must also lose the values that are read after it.
+      cause := 'the view is up to date again';
+    END IF;
     IF cause IS NOT NULL THEN
       UPDATE fencecache.cached_table t
          SET version_offset = fencecache.compute_version(t, nextval('fencecache.write_number')),
@@ -164,29 +250,6 @@ BEGIN
       appended.causes := appended.causes || cause;
     END IF;
   END LOOP;
-END $$;
-
--- Runs one step of a listing that is behind, without the log's lock. Returns whether it did.
-CREATE OR REPLACE FUNCTION fencecache.advance_listing(prefix text, max_row_count integer) RETURNS boolean
-LANGUAGE plpgsql AS $$
-DECLARE
-  listing fencecache.listing;
-  first_states text[];
-BEGIN
-  SELECT * INTO listing FROM fencecache.listing l
-   WHERE key_prefix = prefix AND state NOT IN ('ready', 'current') FOR UPDATE SKIP LOCKED;
-  IF NOT FOUND THEN
-    RETURN false;
-  END IF;
-  WITH request AS (
-    DELETE FROM fencecache.listing_change WHERE key_prefix = prefix AND transaction_id = '0' RETURNING key)
-  SELECT array_agg(key) INTO first_states FROM request;
-  IF first_states IS NOT NULL THEN
-    listing.state := CASE WHEN 'clearing' = ANY (first_states || listing.state) THEN 'clearing' ELSE 'pruning' END;
-    listing.root_cursor := NULL;
-  END IF;
-  PERFORM fencecache.refresh_listing(listing, '1:1:', max_row_count, 'infinity');
-  RETURN true;
 END $$;
 
 -- Deletes a chunk of a listing's changes, and returns whether more remain.
@@ -199,12 +262,15 @@ LANGUAGE sql AS $$
   SELECT count(*) = chunk_size FROM deleted
 $$;
 
--- Stores why a step failed. A rebuild replaces the changes if they would otherwise fill the disk.
+-- Makes the next round treat an awaited listing as behind, and otherwise stores why a step failed. A
+-- rebuild replaces the changes if they would otherwise fill the disk.
 CREATE OR REPLACE FUNCTION fencecache.record_listing_problem(prefix text, message text) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
+  INSERT INTO fencecache.listing_change
+  SELECT '0', 1, prefix, message FROM fencecache.listing WHERE key_prefix = prefix AND fencecache.is_awaited(state);
   PERFORM FROM fencecache.listing
-    WHERE key_prefix = prefix AND state NOT IN ('ready', 'current') FOR UPDATE SKIP LOCKED;
+    WHERE key_prefix = prefix AND NOT fencecache.is_awaited(state) FOR UPDATE SKIP LOCKED;
   IF FOUND THEN
     UPDATE fencecache.listing SET problem = message WHERE key_prefix = prefix AND problem IS DISTINCT FROM message;
     IF pg_relation_size('fencecache.listing_change') > fencecache.get_max_outbox_bytes() THEN
@@ -213,38 +279,38 @@ BEGIN
   END IF;
 END $$;
 
-CREATE OR REPLACE FUNCTION fencecache.record_view_writes(keys text[]) RETURNS void LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION fencecache.record_view_write(written_key text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
   INSERT INTO fencecache.outbox (transaction_id, write_number, write_id, key, is_view)
-  SELECT pg_current_xact_id(), fencecache.get_next_write_number(), fencecache.get_next_write_id(), key, true
-    FROM unnest(keys) key ON CONFLICT DO NOTHING
-$$;
+  VALUES (pg_current_xact_id(), fencecache.get_next_write_number(), fencecache.get_next_write_id(), written_key, true);
+END $$;
 
--- Records a write of each key of a listing that is behind, and returns the version that it gives the
+-- Records a write of a key of a listing that is not current, and returns the version that it gives the
 -- key, with a batch that precedes it. The caller then reads the join; see ListingBypass.java.
-CREATE OR REPLACE FUNCTION fencecache.begin_bypass(prefix text, planned_definition_id uuid, primary_keys text[])
-RETURNS TABLE (primary_key text, version bigint, history_id bigint, last_position bigint, fingerprint_id uuid)
+CREATE OR REPLACE FUNCTION fencecache.begin_bypass(prefix text, planned_definition_id uuid, read_key text)
+RETURNS TABLE (version bigint, history_id bigint, last_position bigint, fingerprint_id uuid)
 LANGUAGE plpgsql AS $$
 DECLARE
-  keys CONSTANT text[] := ARRAY(SELECT prefix || unnest(primary_keys));
   cached fencecache.cached_table;
 BEGIN
   IF pg_is_in_recovery() THEN
     RETURN;
   END IF;
-  -- Until the commit, no other origin writes these keys, and the listing does not become current.
-  PERFORM pg_advisory_xact_lock('fencecache.listing'::regclass::integer, hashtext(prefix));
+  -- Until the commit, no other origin takes a version of this key, and the listing does not become current.
+  PERFORM pg_advisory_xact_lock('fencecache.listing'::regclass::integer, hashtext(read_key));
   PERFORM fencecache.pin_version_offsets(ARRAY[prefix]);
   SELECT t.* INTO cached FROM fencecache.cached_table t JOIN fencecache.listing l USING (key_prefix)
    WHERE key_prefix = prefix AND l.state <> 'current' AND fencecache.has_current_history()
      AND planned_definition_id = (SELECT definition_id FROM fencecache.installation);
   IF FOUND THEN
-    PERFORM fencecache.require_tracked_listing(prefix, cached.fingerprint_id), fencecache.record_view_writes(keys);
+    PERFORM fencecache.require_tracked_listing(prefix, cached.fingerprint_id);
+    PERFORM fencecache.record_view_write(read_key);
     -- The cleanup takes a key without entries for absent, and must keep its version.
-    PERFORM FROM fencecache.write_summary WHERE key = ANY (keys) ORDER BY key FOR UPDATE;
-    UPDATE fencecache.write_summary SET absent_since = NULL WHERE key = ANY (keys) AND absent_since IS NOT NULL;
+    PERFORM FROM fencecache.write_summary WHERE key = read_key FOR UPDATE;
+    UPDATE fencecache.write_summary SET absent_since = NULL WHERE key = read_key AND absent_since IS NOT NULL;
     RETURN QUERY
-      SELECT k, fencecache.get_version(cached, prefix || k), head.history_id, head.position, cached.fingerprint_id
-        FROM unnest(primary_keys) k, (SELECT * FROM fencecache.batch ORDER BY position DESC LIMIT 1) head;
+      SELECT fencecache.get_version(cached, read_key), head.history_id, head.position, cached.fingerprint_id
+        FROM fencecache.batch head ORDER BY position DESC LIMIT 1;
   END IF;
 END $$;
 
@@ -267,4 +333,5 @@ END $$;
 
 SELECT fencecache.guard_listing_table('fencecache.listing', 'BEFORE UPDATE OR DELETE OR TRUNCATE', 'refuse'),
        fencecache.guard_listing_table('fencecache.listing_change', 'AFTER UPDATE OR DELETE OR TRUNCATE', 'record'),
+       fencecache.guard_listing_table('fencecache.listing_progress', 'BEFORE UPDATE OR DELETE OR TRUNCATE', 'refuse'),
        fencecache.guard_listing_table('fencecache.listing_summary', 'AFTER UPDATE OR DELETE OR TRUNCATE', 'record');

@@ -115,7 +115,7 @@ BEGIN
   IF needs_check THEN
     appended := fencecache.assign_history(appended, head, known_history_id, known_position, known_version_base);
   END IF;
-  appended := fencecache.maintain_listings(appended, head.snapshot);
+  appended := fencecache.maintain_listings(appended);
 
   IF NOT appended.is_every_key THEN
     write_count := (SELECT count(*) FROM fencecache.list_writes(head.snapshot, appended.snapshot));

@@ -284,7 +284,7 @@ public final class CommitOperation extends Operation {
 
   private static boolean hasSurvived(Receipt receipt, ProbeWindow window) {
     return window.lineage.containsPosition(
-        new LogPosition(receipt.historyId(), receipt.position()));
+        new LogPosition(receipt.historyId(), receipt.indirectPosition()));
   }
 
   private void acknowledgeCommit(OriginMessage.CommitReply reply, ProbeWindow window) {
@@ -298,11 +298,12 @@ public final class CommitOperation extends Operation {
         session.raiseKeyFloor(write.key(), position, window);
       }
       long[] indirectKeyHashes = reply.receipt().indirectKeyHashes();
+      var indirectPosition = new LogPosition(window.historyId, reply.receipt().indirectPosition());
       if (indirectKeyHashes == null) {
-        session.raiseBaseFloor(position);
+        session.raiseBaseFloor(indirectPosition);
       } else {
         for (long keyHash : indirectKeyHashes) {
-          session.raiseKeyFloor(keyHash, position, window);
+          session.raiseKeyFloor(keyHash, indirectPosition, window);
         }
       }
       counters.commits.increment();

@@ -204,7 +204,8 @@ final class ReadOperation extends RoutedOperation {
 
   private boolean tryAnswerThroughFence(KeyFence keyFence) {
     Answer stored = reader.nearCache.findAnswer(key);
-    if (stored == null) {
+    // An outdated entry can still pass the rule, but storing it again would renew its reuse.
+    if (stored == null || stored.validThrough() < keyFence.position()) {
       return false;
     }
     Answer answer = keyFence.extendAnswer(stored);

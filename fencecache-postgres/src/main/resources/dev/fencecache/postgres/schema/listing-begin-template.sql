@@ -1,0 +1,72 @@
+-- The body of the function that chooses the roots of one listing's step, and its next state.
+-- ListingScripts fills in the placeholders. See fencecache.begin_listing_step.
+-- A query of users' tables qualifies these variables, since a column can have any name.
+#variable_conflict use_column
+<<refresh>>
+DECLARE
+  prefix CONSTANT text := step.key_prefix;
+  is_awaited CONSTANT boolean := step.snapshot IS NOT NULL;
+  chunk_size CONSTANT integer := step.chunk_size;
+  root_limit CONSTANT integer := CASE WHEN is_awaited THEN 4 * chunk_size END;
+  outer_lock_timeout CONSTANT text := current_setting('lock_timeout');
+  listing_time timestamptz;
+  has_more boolean;
+BEGIN
+  PERFORM set_config('lock_timeout', '50ms', true);
+  LOCK ${sourceTables}, ${entryTable} IN ACCESS SHARE MODE;
+  PERFORM set_config('lock_timeout', outer_lock_timeout, true);
+  step.roots := '{}';
+  IF step.state = 'clearing' THEN
+    has_more := fencecache.discard_listing_changes(prefix, 10 * chunk_size);
+    WITH deleted AS (
+      DELETE FROM ${entryTable} WHERE ctid = ANY (ARRAY(
+        SELECT ctid FROM ${entryTable} WHERE root >= coalesce(step.root_cursor, '')
+         ORDER BY root LIMIT 10 * chunk_size)) RETURNING root)
+    SELECT max(root), has_more OR count(*) = 10 * chunk_size INTO step.root_cursor, has_more FROM deleted;
+    IF NOT has_more THEN
+      DELETE FROM fencecache.listing_summary WHERE key >= prefix AND key < prefix || repeat(E'\U0010FFFF', 256);
+      step.state := 'scanning';
+      step.root_cursor := NULL;
+    END IF;
+  ELSIF step.state = 'pruning' THEN
+    IF fencecache.discard_listing_changes(prefix, 10 * chunk_size) THEN
+      RETURN;
+    END IF;
+    SELECT ARRAY[]::text[] || array_agg(root) FILTER (WHERE NOT EXISTS (
+             SELECT FROM (SELECT root COLLATE "default") w (primary_key), ${rootLookup})),
+           CASE WHEN count(*) > chunk_size THEN max(root) END
+      INTO step.roots, step.root_cursor
+      FROM (SELECT DISTINCT root FROM ${entryTable} WHERE root >= coalesce(step.root_cursor, '')
+             ORDER BY root LIMIT chunk_size + 1) stored;
+    step.state := CASE WHEN step.root_cursor IS NULL THEN 'scanning' ELSE 'pruning' END;
+  ELSIF step.state = 'scanning' THEN
+    IF NOT (${collationTest}) THEN
+      RAISE 'a column of order_by has another collation; run "fencecache postgres install"';
+    ELSIF step.root_cursor IS NULL THEN
+      step.roots := ARRAY(${firstRoots} LIMIT refresh.chunk_size);
+    ELSE
+      step.roots := ARRAY(SELECT r.* FROM (SELECT step.root_cursor COLLATE "default") w (primary_key),
+                                 LATERAL (${nextRoots} LIMIT refresh.chunk_size) r);
+    END IF;
+    step.root_cursor := step.roots[chunk_size];
+    step.state := CASE WHEN step.root_cursor IS NULL THEN 'catching_up' ELSE 'scanning' END;
+  ELSE
+    listing_time := clock_timestamp();
+    WITH change AS (
+      DELETE FROM fencecache.listing_change WHERE ctid = ANY (ARRAY(
+        SELECT * FROM fencecache.list_listing_changes(prefix, coalesce(step.snapshot, '1:1:')) LIMIT chunk_size))
+      RETURNING source_index, key COLLATE "default" AS key),
+    ${reachedRoots}
+    SELECT has_more, ARRAY(SELECT DISTINCT root FROM reached), CASE WHEN is_awaited THEN pg_current_snapshot() END
+      INTO has_more, step.roots, step.snapshot FROM overflow;
+    IF is_awaited THEN
+      PERFORM fencecache.reject_large_change() WHERE has_more OR cardinality(step.roots) >= chunk_size;
+    ELSIF cardinality(step.roots) > 4 * chunk_size THEN
+      -- A row that many roots share has changed. Later steps take those in chunks.
+      INSERT INTO fencecache.listing_change SELECT pg_current_xact_id(), 0, prefix, unnest(step.roots);
+      step.roots := '{}';
+    ELSIF NOT has_more AND cardinality(step.roots) <= fencecache.get_max_awaited_row_count() / 4 THEN
+      step.state := 'awaited';
+    END IF;
+  END IF;
+END
