@@ -1,8 +1,11 @@
 """What a paged listing over three tables costs readers, writers and the origin."""
 
+import contextlib
+import itertools
 import json
 import random
 import statistics
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -16,6 +19,7 @@ PRODUCT_COUNT = 1_000_000
 LARGE_EDIT_ROW_COUNT = 100_000
 EDITS_PER_S = 2000
 SUSTAINED_RATES = [2500, 5000, 10_000]
+READER_COUNT = 8
 # Category 1 has a fifth of the products. The sizes of 2,000 others follow Zipf's law.
 CATALOG_SQL = f"""
 CREATE TABLE product (id bigint PRIMARY KEY, title text, status text);
@@ -98,22 +102,75 @@ def measure_visibility(deployment: Deployment, key: str) -> float:
     return max(delays_ms)
 
 
-def measure_current_share(deployment: Deployment, edits_per_s: int) -> float:
-    """Returns the percentage of time in which the listing is not behind, while writers change random prices."""
-    def is_current() -> bool:
-        time.sleep(0.01)
-        return session.execute("SELECT FROM fencecache.listing WHERE state = 'current'").rowcount == 1
+def measure_publication(deployment: Deployment) -> float:
+    """Returns the longest time in milliseconds from product 1's publication until the first page shows it."""
+    def time_publication() -> float:
+        session.execute("UPDATE offer SET price = 0, published_at = now() + interval '0.2 s' WHERE product_id = 1")
+        due_at = time.perf_counter() + 0.2
+        connection.execute_command("DB.SYNC")
+        time_visibility("listing:1:1", connection, b'"product_id":1,')
+        return 1000 * (time.perf_counter() - due_at)
 
-    with ThreadPoolExecutor() as executor, deployment.database.open_session() as session:
-        writers = executor.submit(
-            deployment.run_pgbench, EDIT_SQL.format("offer"), "--client=32", "--jobs=4", f"--rate={edits_per_s}")
-        samples = deployment.collect_samples(is_current)
-        print(f"edits_per_s={edits_per_s}:", writers.result().splitlines()[-1], flush=True)
-    return 100 * statistics.mean(samples)
+    with deployment.database.open_session() as session, deployment.cluster.connect_gateway() as connection:
+        return max(deployment.collect_samples(time_publication))
+
+
+def sample_during(action: Callable[[], object], samplers: list[Callable[[], float]]) -> list[list[float]]:
+    """Calls each sampler every 10 ms, in a thread of its own, until action ends."""
+    def collect_samples(sampler: Callable[[], float]) -> list[float]:
+        samples = [sampler()]
+        while not has_ended.wait(0.01):
+            samples.append(sampler())
+        return samples
+
+    has_ended = threading.Event()
+    with ThreadPoolExecutor(len(samplers)) as executor:
+        sample_lists = executor.map(collect_samples, samplers)
+        try:
+            action()
+        finally:
+            has_ended.set()
+        return list(sample_lists)
+
+
+def observe_load(deployment: Deployment, name: str, action: Callable[[], object]) -> Iterator[Comparison]:
+    """Reports what other callers and the listing's readers notice of action. Delays are the 99th percentile."""
+    def is_current() -> float:
+        return session.execute("SELECT FROM fencecache.listing WHERE state = 'current'").rowcount
+
+    def read_page(connection: redis.Redis) -> float:
+        category = 1 if random.random() < 0.2 else int(2 * 1000 ** random.random())
+        try:
+            return connection.get(f"listing:{category}:{int(20 ** random.random())}") is not None
+        except redis.ResponseError:
+            return 0
+
+    def measure_delays(samples: list[float]) -> float:
+        return 1000 * sorted(samples)[len(samples) * 99 // 100]
+
+    with deployment.database.open_session() as session, contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(deployment.cluster.connect_gateway()) for _ in range(2 + READER_COUNT)]
+        timers = [partial(time_call, partial(connections.pop().execute_command, *command))
+                  for command in (["DB.SYNC"], ["DB.PUT", "item:1", '{"price":1}'])]
+        idle_samples = sample_during(partial(time.sleep, 0.5), [*timers])
+        samples = sample_during(action, [*timers, is_current, *(partial(read_page, reader) for reader in connections)])
+    for index, call in enumerate(["probe", "other_commit"]):
+        yield Comparison(f"{name}_{call}", "ms", measure_delays(samples[index]), measure_delays(idle_samples[index]))
+    yield Comparison(f"{name}_current", "percent", 100 * statistics.mean(samples[2]), 100)
+    yield Comparison(f"{name}_served", "percent", 100 * statistics.mean(itertools.chain(*samples[3:])), 100)
 
 
 def compare_listings(duration_s: int, run_count: int) -> Iterator[Comparison]:
-    """The references are plain SQL, or for visibility and writers a view of the written row alone."""
+    """The references are plain SQL, the idle cluster, or a view of the written row alone."""
+    def run_edits(edits_per_s: int) -> None:
+        rate = deployment.measure_sql_rate(EDIT_SQL.format("offer"), "--client=32", "--jobs=4", f"--rate={edits_per_s}")
+        results.append(Comparison(f"listing_at_{edits_per_s}_edits", "per_s", rate, edits_per_s))
+
+    def run_and_catch_up(name: str, statement: str, reference_s: float | None = None) -> None:
+        statement_s = time_call(partial(database.run_sql, statement))
+        results.append(Comparison(name, "s", time_call(wait), reference_s or statement_s))
+
+    results: list[Comparison] = []
     with open_deployment(duration_s) as deployment:
         database = deployment.database
         database.run_sql(CATALOG_SQL)
@@ -125,25 +182,25 @@ def compare_listings(duration_s: int, run_count: int) -> Iterator[Comparison]:
         build_s = time_call(wait)
         copy_s = time_call(partial(database.run_sql, COPY_SQL))
         yield Comparison("listing_build", "s", build_s, copy_s)
-        database.run_sql("GRANT SELECT ON product TO PUBLIC")
-        yield Comparison("listing_rebuild", "s", time_call(wait), copy_s)
+        yield from observe_load(deployment, "listing_rebuild", partial(
+            run_and_catch_up, "listing_rebuild", "GRANT SELECT ON product TO PUBLIC", copy_s))
+        yield results.pop()
         for _ in range(run_count):
             miss_ms = statistics.median(sample_edits(deployment, time_miss))
             for name, count_sql in {"listing_miss": "", "listing_miss_counted": f"SELECT count(*) {JOIN_SQL};"}.items():
                 yield Comparison(name, "ms", miss_ms, deployment.measure_sql_latency(PAGE_SQL + count_sql))
-        for _ in range(run_count):
             page_ms, row_ms = (measure_visibility(deployment, key) for key in ["listing:1:1", "offer:1"])
             yield Comparison("listing_visibility", "ms", page_ms, row_ms)
-        for edits_per_s in SUSTAINED_RATES:
-            yield Comparison(
-                f"listing_current_at_{edits_per_s}", "percent", measure_current_share(deployment, edits_per_s), 100)
-            wait()
-        for _ in range(run_count):
+            yield Comparison("listing_publication", "ms", measure_publication(deployment), row_ms)
+            for edits_per_s in SUSTAINED_RATES:
+                yield from observe_load(deployment, f"listing_at_{edits_per_s}", partial(run_edits, edits_per_s))
+                yield results.pop()
+                wait()
             listed_rate = deployment.measure_sql_rate(EDIT_SQL.format("offer"), "--client=8", "--jobs=2")
             wait()
             yield Comparison("listing_edit_rate", "per_s", listed_rate, deployment.measure_sql_rate(
                 EDIT_SQL.format("page_offer"), "--client=8", "--jobs=2"))
-        for _ in range(run_count):
-            edit_s = time_call(partial(
-                database.run_sql, f"UPDATE offer SET price = price + 1 WHERE product_id <= {LARGE_EDIT_ROW_COUNT}"))
-            yield Comparison("listing_catch_up", "s", time_call(wait), edit_s)
+            yield from observe_load(deployment, "listing_catch_up", partial(
+                run_and_catch_up, "listing_catch_up",
+                f"UPDATE offer SET price = price + 1 WHERE product_id <= {LARGE_EDIT_ROW_COUNT}"))
+            yield results.pop()

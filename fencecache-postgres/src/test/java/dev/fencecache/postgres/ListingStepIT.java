@@ -7,7 +7,9 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.ViewTemplate;
 import dev.fencecache.postgres.jdbc.Sql;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -62,7 +64,7 @@ class ListingStepIT extends ListingFixture {
   }
 
   @Test
-  void keepsChangesOfFailedStepAndExcludesItsHelpers() throws SQLException {
+  void keepsChangesOfFailedStepAndExcludesItsHelpers() throws Exception {
     closeResource(origin);
     runSql("DELETE FROM offer WHERE product_id = 1");
     Connection failed = beginTransaction(OWN_WRITE_SQL);
@@ -87,7 +89,7 @@ class ListingStepIT extends ListingFixture {
   void extendsNoJoinToProbeThatFollowsLaterCommit() throws SQLException {
     stallRebuild();
     int firstCount = 20_000;
-    insertProducts(6, firstCount, 7);
+    insertProducts(106, 100 + firstCount, 7);
     LogPosition start = origin.probe();
     var answers = new ArrayList<Answer>();
     var probes = new ArrayList<LogPosition>();
@@ -95,7 +97,7 @@ class ListingStepIT extends ListingFixture {
     while (answers.size() < 5) {
       CompletableFuture<Answer> read = origin.startRead(COUNT_KEY);
       while (!read.isDone()) {
-        int id = firstCount + probes.size() + 1;
+        int id = 100 + firstCount + probes.size() + 1;
         insertProducts(id, id, 7);
         probes.add(origin.probe());
       }
@@ -112,7 +114,7 @@ class ListingStepIT extends ListingFixture {
       long nextWritePosition =
           writePositions.stream().filter(p -> p > answer.validThrough()).findFirst().orElseThrow();
       long coveredCount = probes.stream().filter(p -> p.position() < nextWritePosition).count();
-      assertThat(Long.parseLong(new String(answer.value(), StandardCharsets.UTF_8)))
+      assertThat(decodeCount(answer))
           .as("count of an extended join")
           .isGreaterThanOrEqualTo(firstCount + coveredCount);
     }
@@ -127,9 +129,16 @@ class ListingStepIT extends ListingFixture {
     origin.runWhilePaused(
         () -> IntStream.range(0, 500).forEach(_ -> reads.add(origin.startRead(COUNT_KEY))));
 
-    assertThat(reads).allMatch(read -> read.join().value()[0] == '5');
+    assertThat(reads).allMatch(read -> decodeCount(read.join()) == 5);
     // The reads arrive in 4 queries, each of which can cause 2 joins with 2 writes.
     assertThat(origin.listInvalidations(start)).hasSizeLessThanOrEqualTo(16);
+  }
+
+  private static long decodeCount(Answer answer) {
+    ViewTemplate template = ViewTemplate.decode(answer.value());
+    ByteBuffer text = ByteBuffer.allocate(template.getTextLength());
+    template.writeSegment(0, text);
+    return Long.parseLong(new String(text.array(), StandardCharsets.UTF_8));
   }
 
   private void stallRebuild() throws SQLException {
