@@ -155,19 +155,25 @@ BEGIN
   END IF;
 END $$;
 
+-- Whether the sequence draws even numbers, and has not been set back since head.
+CREATE OR REPLACE FUNCTION fencecache.has_valid_sequence(head fencecache.batch) RETURNS boolean LANGUAGE sql AS $$
+  SELECT fencecache.get_next_write_number() % 2 = 1
+     AND (fencecache.get_next_write_number() <= head.next_write_number) IS NOT TRUE
+$$;
+
 -- Makes assign_history reset the history if the schema was changed. The caller holds the log's lock.
 CREATE OR REPLACE FUNCTION fencecache.record_schema_changes(head fencecache.batch) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
   last_number CONSTANT bigint := fencecache.get_next_write_number() - 1;
 BEGIN
-  PERFORM fencecache.require_complete_restore(), set_config('fencecache.is_own_write', 'on', true);
+  PERFORM fencecache.require_complete_restore();
   IF NOT fencecache.has_current_digest('schema') THEN
     PERFORM fencecache.detect_schema_change();
     PERFORM fencecache.store_schema_digest();
   END IF;
   DELETE FROM fencecache.bulk_write WHERE key_prefix = '';
-  IF FOUND OR last_number < head.next_write_number OR last_number % 2 <> 0 THEN
+  IF FOUND OR NOT fencecache.has_valid_sequence(head) THEN
     -- As in record_changes.
     PERFORM pg_advisory_xact_lock('fencecache.cached_table'::regclass::integer, 0);
     PERFORM setval('fencecache.write_number', (highest + 1) & ~1)

@@ -1,9 +1,18 @@
--- Only a physical copy of the whole server has the same identity.
-CREATE OR REPLACE FUNCTION fencecache.get_database_identity() RETURNS text LANGUAGE plpgsql STABLE AS $$
+-- This reads a file. It is declared IMMUTABLE so that it runs only when its caller is planned.
+CREATE OR REPLACE FUNCTION fencecache.get_system_id() RETURNS bigint LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
-  RETURN concat_ws(':', (pg_control_system()).system_identifier, 'fencecache.batch'::regclass::oid,
-                   (SELECT oid FROM pg_database WHERE datname = current_database()));
+  RETURN (pg_control_system()).system_identifier;
 END $$;
+
+-- The directory of a database's files is named after its OID, so this needs no query.
+CREATE OR REPLACE FUNCTION fencecache.get_database_id() RETURNS oid LANGUAGE sql STABLE AS $$
+  SELECT split_part(pg_relation_filepath('pg_class'), '/', -2)::oid
+$$;
+
+-- Only a physical copy of the whole server has the same identity.
+CREATE OR REPLACE FUNCTION fencecache.get_database_identity() RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT concat_ws(':', fencecache.get_system_id(), 'fencecache.batch'::regclass::oid, fencecache.get_database_id())
+$$;
 
 -- Whether the current history began on this run of this server. A restored copy of a cleanly stopped
 -- server looks like a restart, so every restart ends a history.
@@ -21,6 +30,10 @@ BEGIN
   RETURN ('x0' || left(encode(sha256(fencecache.get_database_identity()::bytea), 'hex'), 7)
                || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(64)::bigint;
 END $$;
+
+CREATE OR REPLACE FUNCTION fencecache.has_accepted_timeline() RETURNS boolean LANGUAGE sql AS $$
+  SELECT fencecache.get_timeline_stamp() IS NOT DISTINCT FROM pg_sequence_last_value('fencecache.confirmed_timeline')
+$$;
 
 -- Whether this is a promoted physical copy that must wait for an operator. A restart keeps the
 -- timeline, and a restored dump or pg_upgrade changes the identity. A data-only restore sets back the
@@ -177,7 +190,7 @@ DECLARE
   history record;
   version_increase bigint;
 BEGIN
-  IF fencecache.get_timeline_stamp() IS DISTINCT FROM pg_sequence_last_value('fencecache.confirmed_timeline') THEN
+  IF NOT fencecache.has_accepted_timeline() THEN
     IF fencecache.needs_confirmation() THEN
       RAISE read_only_sql_transaction USING MESSAGE = 'this server was promoted and is not confirmed as the primary';
     END IF;

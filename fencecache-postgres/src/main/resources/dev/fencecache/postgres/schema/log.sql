@@ -66,6 +66,19 @@ BEGIN
              AND fencecache.has_current_history() END);
 END $$;
 
+-- Whether record_schema_changes, record_changes and assign_history would have nothing to do in the
+-- caller's snapshot. Starting their queries costs more than running them, so this has only one.
+CREATE OR REPLACE FUNCTION fencecache.has_only_recorded_changes(head fencecache.batch)
+RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN fencecache.has_valid_sequence(head) AND fencecache.has_accepted_timeline()
+     AND head.history_id = (SELECT id FROM fencecache.history) AND fencecache.has_current_history()
+     AND NOT EXISTS (TABLE fencecache.bulk_write) AND NOT EXISTS (TABLE fencecache.renumbered_write)
+     AND 2 = (SELECT count(*) FROM fencecache.catalog_digest d
+               WHERE scope IN ('schema', 'tables') AND coalesce(omitted_prefixes, '{}') = '{}'
+                 AND digest = fencecache.compute_digest(d));
+END $$;
+
 -- Gives a position to every visible write and returns the last batch. The commit flushes the WAL,
 -- so those writes are durable even if their own commits were asynchronous. The parameters are those
 -- of assign_history and has_only_harmless_commits. Needs READ COMMITTED.
@@ -81,21 +94,26 @@ DECLARE
   write_count integer;
   needs_check boolean := true;
 BEGIN
-  PERFORM fencecache.lock_log(), set_config('synchronous_commit', 'local', true);
+  PERFORM fencecache.lock_log(), set_config('synchronous_commit', 'local', true),
+          set_config('fencecache.is_own_write', 'on', true);
   -- REINDEX would deadlock with a later upgrade of the read lock.
   LOCK fencecache.batch IN ROW EXCLUSIVE MODE;
   SELECT * INTO head FROM fencecache.batch ORDER BY position DESC LIMIT 1;
-  IF harmless_ids <> '{}' AND (known_history_id, known_position) = (head.history_id, head.position) THEN
-    SELECT snapshot, NOT fencecache.has_only_harmless_commits(snapshot, harmless_ids)
-      INTO appended.snapshot, needs_check FROM pg_current_snapshot() snapshot
-     WHERE set_config('fencecache.is_own_write', 'on', true) = 'on';
+  IF (known_history_id, known_position) = (head.history_id, head.position) THEN
+    SELECT pg_current_snapshot(),
+           ((harmless_ids <> '{}' AND fencecache.has_only_harmless_commits(pg_current_snapshot(), harmless_ids))
+            OR fencecache.has_only_recorded_changes(head)) IS NOT TRUE
+      INTO appended.snapshot, needs_check;
   END IF;
   IF needs_check THEN
     PERFORM fencecache.record_schema_changes(head);
     appended.snapshot := (SELECT pg_current_snapshot());
   END IF;
-  SELECT coalesce(head.position, 0) + 1, head.history_id, false, '{}', '{}'
-    INTO appended.position, appended.history_id, appended.is_every_key, appended.changed_prefixes, appended.causes;
+  appended.position := coalesce(head.position, 0) + 1;
+  appended.history_id := head.history_id;
+  appended.is_every_key := false;
+  appended.changed_prefixes := '{}';
+  appended.causes := '{}';
   -- The snapshot must follow each rise of versions. It also precedes a check that finds no change,
   -- so that no write gets an earlier position than a migration before it.
   FOR check_count IN 1 .. max_check_count LOOP
