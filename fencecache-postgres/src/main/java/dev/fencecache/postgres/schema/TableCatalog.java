@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The cached tables and views of one database.
  *
  * @param definitionId changes whenever {@code definitions} does
+ * @param definitions in the byte order of their key prefixes, none of which starts with another
  * @param defaultIsolation that of the session that loaded the catalog
  */
 public record TableCatalog(
@@ -112,9 +113,18 @@ public record TableCatalog(
 
   /** Returns the definition whose prefix {@code key} has, or null. */
   public @Nullable Definition findDefinition(Key key) {
-    for (Definition definition : definitions) {
-      if (key.startsWith(definition.keyPrefix().getBytes(UTF_8))) {
+    int startIndex = 0;
+    int endIndex = definitions.size();
+    while (startIndex < endIndex) {
+      int middleIndex = (startIndex + endIndex) >>> 1;
+      Definition definition = definitions.get(middleIndex);
+      byte[] prefix = definition.keyPrefix().getBytes(UTF_8);
+      if (key.startsWith(prefix)) {
         return definition;
+      } else if (Arrays.compareUnsigned(key.getBytes(), prefix) < 0) {
+        endIndex = middleIndex;
+      } else {
+        startIndex = middleIndex + 1;
       }
     }
     return null;
