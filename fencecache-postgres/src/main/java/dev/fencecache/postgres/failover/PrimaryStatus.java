@@ -26,7 +26,7 @@ public record PrimaryStatus(
   public static final String QUERY =
       """
       SELECT extract(epoch FROM pg_postmaster_start_time())::text AS start_time,
-             (pg_control_system()).system_identifier, left(pg_walfile_name(lsn), 8) AS timeline,
+             fencecache.get_system_id() AS system_identifier, left(pg_walfile_name(lsn), 8) AS timeline,
              CASE WHEN confirmed_server_started_at = pg_postmaster_start_time()
                   THEN extract(epoch FROM confirmed_at)::text ELSE '' END AS confirmation_time,
              failover_mode, current_setting('synchronous_standby_names') <> '' AS has_synchronous_standbys,
