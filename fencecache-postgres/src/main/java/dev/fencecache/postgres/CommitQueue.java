@@ -395,7 +395,11 @@ final class CommitQueue {
 
   private void handleResult(Entry entry, Result result) {
     if (result.outcome() == Outcome.NOT_SHAREABLE && result.detail() != null) {
-      addExclusivePrefix(result.detail());
+      if (result.detail().isEmpty()) {
+        entry.mustRunAlone = true;
+      } else {
+        addExclusivePrefix(result.detail());
+      }
     }
     entry.commit.handleResult(result);
     releaseEntry(entry);

@@ -104,7 +104,7 @@ final class CommitStatement {
    * @param hasSameValues whether reads return exactly the bytes that were written
    * @param indirectKeyHashes see {@link Receipt}
    * @param detail for {@code REFUSED}, the rejection, or null after a conflict; for {@code
-   *     NOT_SHAREABLE}, a key prefix whose commits must run alone
+   *     NOT_SHAREABLE}, a key prefix whose commits must run alone, or empty if only this one must
    * @param historyId that of the server on which it ran
    * @param harmlessId the transaction id, if it is known to have run none of the user's code
    */

@@ -13,6 +13,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -255,6 +256,49 @@ class UserTriggerIT extends PostgresFixture {
 
     assertThat(queryLong(connection, "SELECT count(DISTINCT xmin::text) FROM product WHERE id > 2"))
         .isEqualTo(2);
+  }
+
+  @Test
+  void sharesTransactionAmongUpdatesThatEvaluateNoDefault() throws SQLException {
+    runSql(
+        """
+        ALTER TABLE product ADD creator_id bigint DEFAULT txid_current();
+        INSERT INTO product (id) SELECT generate_series(101, 160)
+        """);
+    origin.commit(createWrite("product:1", "{}"));
+
+    // The last two rows are absent.
+    commitAsGroup(
+        IntStream.rangeClosed(101, 162)
+            .mapToObj(id -> createWrite("product:" + id, "{\"price\":7}"))
+            .toArray(Write[]::new));
+
+    String countQuery = "SELECT count(DISTINCT xmin::text) FROM product WHERE id > 100";
+    assertThat(queryLong(connection, countQuery)).isLessThan(62);
+    assertThat(
+            queryLong(connection, "SELECT count(DISTINCT creator_id) FROM product WHERE id > 160"))
+        .isEqualTo(2);
+  }
+
+  @Test
+  void givesEachUpdateItsOwnTransactionIfForeignKeySetsDefault() throws SQLException {
+    runSql(
+        """
+        ALTER TABLE product ADD code bigint UNIQUE;
+        INSERT INTO product (id, code) SELECT id, id FROM generate_series(101, 108) id;
+        CREATE TABLE offer (code bigint DEFAULT nullif(txid_current(), txid_current())
+                            REFERENCES product (code) ON UPDATE SET DEFAULT)
+        """);
+    origin.commit(createWrite("product:1", "{}"));
+
+    commitAsGroup(
+        IntStream.rangeClosed(101, 108)
+            .mapToObj(id -> createWrite("product:" + id, "{\"code\":-" + id + "}"))
+            .toArray(Write[]::new));
+
+    assertThat(
+            queryLong(connection, "SELECT count(DISTINCT xmin::text) FROM product WHERE id > 100"))
+        .isEqualTo(8);
   }
 
   @ParameterizedTest

@@ -241,7 +241,8 @@ END $$;
 -- Applies API transactions with distinct request ids. Only the outcome APPLIED changes a row, so
 -- they need no savepoints. The results describe the rows as they will commit. has_same_values is
 -- whether reads will yield exactly what the transaction wrote. If some need a transaction of their own,
--- all have the outcome NOT_SHAREABLE, and the detail of those is the key prefix that is the reason.
+-- all have the outcome NOT_SHAREABLE, and the detail of those is the key prefix that is the reason,
+-- or empty if the prefix's other transactions can share one.
 -- The detail of REFUSED is the rejection, or NULL for a conflict.
 -- The SET clause restores the DateStyle on which the driver depends.
 CREATE OR REPLACE FUNCTION fencecache.apply_transactions(writes fencecache.api_write[])
@@ -256,6 +257,9 @@ DECLARE
   prunes_partitions CONSTANT boolean := NOT is_shared AND cardinality(writes) < large_write_count
     AND (cardinality(writes) = 1 OR current_setting('fencecache.was_blocked', true) IS NOT DISTINCT FROM 'true');
   exclusive_prefixes text[];
+  has_only_updates boolean := false;
+  exclusive_indexes integer[];
+  classified record;
   is_ordered boolean := true;
   has_deferred_triggers boolean := false;
   is_superseded boolean;
@@ -285,9 +289,25 @@ BEGIN
     is_ordered := is_ordered OR prunes_partitions;
   END IF;
   IF is_shared AND exclusive_prefixes IS NOT NULL THEN
+    classified := fencecache.classify_prefixes(key_prefixes, has_only_updates => true);
+    IF classified.exclusive_prefixes IS NOT NULL THEN
+      exclusive_prefixes := classified.exclusive_prefixes;
+    ELSE
+      exclusive_indexes := fencecache.lock_updated_rows(writes);
+      has_only_updates := exclusive_indexes = '{}';
+    END IF;
+    IF has_only_updates THEN
+      exclusive_prefixes := NULL;
+      is_ordered := classified.is_ordered;
+    END IF;
+  END IF;
+  IF is_shared AND exclusive_prefixes IS NOT NULL THEN
     RETURN QUERY
       SELECT transaction_index, 'NOT_SHAREABLE', '{}'::bigint[], '{}'::bigint[], false,
-             min(key_prefix) FILTER (WHERE key_prefix = ANY (exclusive_prefixes))
+             -- With more inserts, the remaining groups would cost more than single commits.
+             CASE WHEN cardinality(exclusive_indexes) * 16 <= writes[cardinality(writes)].transaction_index
+                  THEN CASE WHEN transaction_index = ANY (exclusive_indexes) THEN '' END
+                  ELSE min(key_prefix) FILTER (WHERE key_prefix = ANY (exclusive_prefixes)) END
         FROM unnest(writes) GROUP BY 1;
     RETURN;
   END IF;
@@ -375,7 +395,7 @@ BEGIN
 
   -- A migration can have committed since the classification. Now the written tables are locked.
   IF is_shared OR NOT is_ordered THEN
-    PERFORM FROM fencecache.classify_prefixes(key_prefixes) c (prefixes, needs_order)
+    PERFORM FROM fencecache.classify_prefixes(key_prefixes, has_only_updates) c (prefixes, needs_order)
       WHERE (is_shared AND prefixes IS NOT NULL) OR (needs_order AND NOT is_ordered);
     IF FOUND THEN
       RAISE serialization_failure USING MESSAGE = 'a table was altered during the commit';

@@ -20,8 +20,8 @@ BEGIN
 END $$;
 
 -- Returns the parse trees of the defaults and check constraints that a write to the table can
--- evaluate, including those of domains.
-CREATE OR REPLACE FUNCTION fencecache.list_expressions(table_id oid, key_columns name[]) RETURNS text[]
+-- evaluate, including those of domains. It omits the column defaults of filled_columns.
+CREATE OR REPLACE FUNCTION fencecache.list_expressions(table_id oid, filled_columns name[]) RETURNS text[]
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
   first_user_oid CONSTANT oid := 16384;
@@ -42,16 +42,23 @@ BEGIN
     UNION ALL
     SELECT adbin::text FROM pg_attrdef
      WHERE adrelid = table_id
-       AND (SELECT attname <> ALL (key_columns) FROM pg_attribute
+       AND (SELECT attname <> ALL (filled_columns) FROM pg_attribute
              WHERE attrelid = table_id AND attnum = adnum));
 END $$;
 
 -- Returns 2 if the table's writes can tell that they share a transaction, as now() can; otherwise 1
 -- if they depend on their order, as a sequence's numbers do; otherwise 0. It disregards the order that
--- foreign keys need.
-CREATE OR REPLACE FUNCTION fencecache.get_isolation_level(table_id oid, key_columns name[])
+-- foreign keys need. Updates evaluate no default, unless a foreign key sets one, or changes the key of
+-- a row that a later write then inserts.
+CREATE OR REPLACE FUNCTION fencecache.get_isolation_level(table_id oid, key_columns name[], has_only_updates boolean)
 RETURNS integer LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  filled_columns name[] := key_columns;
 BEGIN
+  IF has_only_updates AND NOT EXISTS (
+    SELECT FROM pg_constraint WHERE conrelid = table_id AND contype = 'f' AND confupdtype NOT IN ('a', 'r')) THEN
+    filled_columns := ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = table_id AND attnum > 0);
+  END IF;
   RETURN (SELECT coalesce(max(level), 0) FROM (
     SELECT 2 FROM pg_trigger
      WHERE tgrelid = table_id
@@ -65,13 +72,13 @@ BEGIN
                           AND proname IN ('nextval', 'clock_timestamp', 'gen_random_uuid') THEN 1
                          ELSE 2 END
                FROM pg_proc WHERE oid = call[1]::oid) END
-      FROM unnest(fencecache.list_expressions(table_id, key_columns)) tree,
+      FROM unnest(fencecache.list_expressions(table_id, filled_columns)) tree,
            -- A cast from text to a date or time type can parse 'now'.
            regexp_matches(tree, 'funcid ([0-9]+)|SQLVALUEFUNCTION'
              '|:resulttype (?:108[23]|1114|1184|1266) :resultcollid 0 :coerceformat', 'g') call
     UNION ALL
     SELECT 1 FROM pg_attribute
-     WHERE attrelid = table_id AND attidentity <> '' AND attname <> ALL (key_columns)
+     WHERE attrelid = table_id AND attidentity <> '' AND attname <> ALL (filled_columns)
     UNION ALL
     SELECT 1 FROM pg_index WHERE indrelid = table_id AND (indisunique OR indisexclusion)
     HAVING bool_and(indisprimary AND key_columns @> ARRAY(
@@ -82,7 +89,7 @@ END $$;
 -- Returns those of the prefixes whose commits need a transaction of their own, and whether writes with
 -- these prefixes need one statement each, in their order.
 CREATE OR REPLACE FUNCTION fencecache.classify_prefixes(
-  key_prefixes text[], OUT exclusive_prefixes text[], OUT is_ordered boolean)
+  key_prefixes text[], has_only_updates boolean = false, OUT exclusive_prefixes text[], OUT is_ordered boolean)
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
   table_ids oid[];
@@ -92,8 +99,34 @@ BEGIN
     FROM fencecache.cached_table,
          unnest(fencecache.list_affected_tables(
            to_regclass(format('%I.%I', schema_name, table_name)))) table_id,
-         fencecache.get_isolation_level(table_id, key_columns) level
+         fencecache.get_isolation_level(table_id, key_columns, has_only_updates) level
    WHERE key_prefix = ANY (key_prefixes);
   is_ordered := is_ordered OR table_ids && ARRAY(
     SELECT tgconstrrelid FROM pg_trigger WHERE tgrelid = ANY (table_ids) AND tgconstrrelid <> 0);
+END $$;
+
+-- Locks the existing rows that the writes update. Returns the transactions that insert or delete a row.
+CREATE OR REPLACE FUNCTION fencecache.lock_updated_rows(writes fencecache.api_write[], OUT other_indexes integer[])
+LANGUAGE plpgsql AS $$
+DECLARE
+  part record;
+  locked_keys text[];
+BEGIN
+  writes := ARRAY(SELECT w FROM unnest(writes) w WHERE rejection IS NULL AND refusal IS NULL);
+  other_indexes := ARRAY(SELECT transaction_index FROM unnest(writes) WHERE value IS NULL);
+  FOR part IN
+    SELECT key_prefix, primary_keys, format(
+             'SELECT ARRAY(SELECT %s FROM %I.%I t, pg_catalog.unnest($1) w (primary_key) WHERE %s FOR NO KEY UPDATE OF t)',
+             key_expression, schema_name, table_name, fencecache.match_key(t)) AS statement
+      FROM (SELECT key_prefix, array_agg(primary_key) AS primary_keys FROM unnest(writes)
+             WHERE value IS NOT NULL GROUP BY 1) w
+      JOIN fencecache.cached_table t USING (key_prefix)
+  LOOP
+    PERFORM fencecache.use_role_settings();
+    EXECUTE part.statement INTO locked_keys USING part.primary_keys;
+    PERFORM fencecache.use_own_settings();
+    other_indexes := other_indexes || ARRAY(
+      SELECT transaction_index FROM unnest(writes) WHERE key_prefix = part.key_prefix AND primary_key <> ALL (locked_keys));
+  END LOOP;
+  other_indexes := ARRAY(SELECT DISTINCT unnest(other_indexes));
 END $$;
