@@ -188,10 +188,13 @@ abstract class PostgresFixture {
 
   /**
    * Makes rounds wait after their comparison of fingerprints, until the returned session commits.
+   * They take the general path, since the short one has one snapshot for its check and its batch.
    */
   Connection blockRoundsAfterCatalogCheck() throws SQLException {
     changeOwnSchema(
         """
+        CREATE OR REPLACE FUNCTION fencecache.has_only_recorded_changes(head fencecache.batch)
+        RETURNS boolean LANGUAGE sql AS 'SELECT false';
         ALTER FUNCTION fencecache.record_changes RENAME TO record_changes_without_wait;
         CREATE FUNCTION fencecache.record_changes() RETURNS TABLE (prefix text, cause text)
         LANGUAGE plpgsql SET lock_timeout = 0 AS $$ BEGIN
