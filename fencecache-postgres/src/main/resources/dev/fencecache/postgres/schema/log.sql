@@ -87,6 +87,8 @@ CREATE OR REPLACE FUNCTION fencecache.append_batch(
 RETURNS fencecache.batch LANGUAGE plpgsql SET enable_sort = off SET jit = off AS $$
 DECLARE
   max_page_count CONSTANT integer := 400;
+  -- A larger batch takes a position for every page that it could have, so that its rows are read only once.
+  max_counted_write_count CONSTANT integer := 32;
   max_check_count CONSTANT integer := 5;  -- Continuous migrations must not starve the log.
   changes record;
   head fencecache.batch;
@@ -136,8 +138,9 @@ BEGIN
   appended := fencecache.maintain_listings(appended);
 
   IF NOT appended.is_every_key THEN
-    write_count := (SELECT count(*) FROM fencecache.list_writes(head.snapshot, appended.snapshot));
-    IF write_count = fencecache.get_page_size() THEN
+    write_count := (SELECT count(*) FROM fencecache.list_writes(
+                      head.snapshot, appended.snapshot, page_size => max_counted_write_count));
+    IF write_count = max_counted_write_count THEN
       appended.position := head.position + max_page_count;
     -- An idle database gets no batch. A newly seen open transaction gets one, so that later calls
     -- do not scan its outbox rows again.
