@@ -58,6 +58,7 @@ class SimulationTest {
             "feed fences beyond_range",
             "feed pushed_entries",
             "feed pushed_deltas",
+            "client skipped_zone_copies_total",
             "cache deltas_total outcome applied",
             "cache deltas_total outcome no_base",
             "feed snapshot_entries",

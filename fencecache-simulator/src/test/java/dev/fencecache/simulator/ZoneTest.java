@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +58,30 @@ class ZoneTest {
     assertThat(scenario.getDatabaseReadCount() - initialReadCount).isEqualTo(1);
     assertThat(remoteDatabaseReads).isEmpty();
     assertThat(remoteCacheMessages).isEmpty();
+  }
+
+  @Test
+  void asksOnlyTheOwnerForAKeyThatTheZoneLacksAndThenOnlyTheZone() {
+    Scenario scenario = startScenario(3);
+    var index = new AtomicInteger();
+    scenario.generateReads(300, 6, () -> Key.of("item:" + index.incrementAndGet()));
+    List<Key> keys = IntStream.range(0, KEY_COUNT).mapToObj(id -> Key.of("new:" + id)).toList();
+    readEachKey(scenario, scenario.writer, keys);
+    var firstMeter = new TrafficMeter(scenario.cluster);
+
+    readEachKey(scenario, scenario.reader, keys);
+    long requestCount =
+        firstMeter.countMessages(
+            sent ->
+                sent.type() == CacheMessage.Get.class
+                    || sent.type() == CacheMessage.SignedGet.class);
+    scenario.generateReads(300, 3, () -> Key.of("item:" + index.incrementAndGet()));
+    List<String> remoteMessages = recordCrossZoneMessages(scenario, CacheMessage.class::isInstance);
+    readEachKey(scenario, scenario.reader, keys);
+
+    // Without filters, two thirds of the keys would take a second request.
+    assertThat(requestCount).isBetween((long) KEY_COUNT, KEY_COUNT * 6L / 5);
+    assertThat(remoteMessages).isEmpty();
   }
 
   @Test
@@ -213,6 +238,15 @@ class ZoneTest {
 
   private static List<CheckedSession> listSessions(Scenario scenario) {
     return List.of(scenario.writer, scenario.reader, scenario.loader);
+  }
+
+  private static void readEachKey(Scenario scenario, CheckedSession session, List<Key> keys) {
+    for (Key key : keys) {
+      session.readKeys(List.of(key), ReadRequirement.DEFAULT, _ -> {});
+      scenario.runMillis(5);
+    }
+    // A fill can wait this long for another message.
+    scenario.runMillis(600);
   }
 
   /** Returns the session in the zone of {@code nodeId}. */

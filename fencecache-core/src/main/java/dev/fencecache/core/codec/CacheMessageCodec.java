@@ -1,6 +1,7 @@
 package dev.fencecache.core.codec;
 
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.KeyFilter;
 import dev.fencecache.core.message.CacheMessage;
 
 /** Wire encodings of {@link CacheMessage}, with type ids from 96. */
@@ -91,6 +92,23 @@ final class CacheMessageCodec {
         in ->
             new CacheMessage.Deltas(
                 in.readLong(), in.readList(Integer.MAX_VALUE, CacheMessageCodec::readKeyDelta)));
+    codec.registerType(
+        110,
+        CacheMessage.KeyFilterRequest.class,
+        (out, message) -> out.writeLong(message.callId()).writeInt(message.slot()),
+        in -> new CacheMessage.KeyFilterRequest(in.readLong(), in.readInt()));
+    codec.registerType(
+        122,
+        CacheMessage.KeyFilterReply.class,
+        (out, message) ->
+            out.writeLong(message.callId())
+                .writeInt(message.filter().firstSlot())
+                .writeInt(message.filter().slotCount())
+                .writeLongs(message.filter().words()),
+        in ->
+            new CacheMessage.KeyFilterReply(
+                in.readLong(),
+                new KeyFilter(in.readInt(), in.readInt(), in.readLongs(KeyFilter.MAX_KEY_COUNT))));
     registerRefillTypes(codec);
   }
 

@@ -3,6 +3,7 @@ package dev.fencecache.core.message;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.AnswerDelta;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.KeyFilter;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.RequestError;
@@ -18,6 +19,9 @@ import java.util.List;
 public sealed interface CacheMessage extends Message {
   /** The {@code leaseId} of a fill that holds no lease. */
   long NO_LEASE = 0;
+
+  /** The same from a reader that knew of the miss, so the entry counts as requested. */
+  long SKIPPED_LEASE = -1;
 
   /** A delete that has not arrived this long after a heartbeat counted it is taken to be lost. */
   Duration DELETE_TIMEOUT = Duration.ofMillis(200);
@@ -111,6 +115,16 @@ public sealed interface CacheMessage extends Message {
 
   /** A {@link Hit} that the node has signed. */
   record SignedHit(long callId, SignedAnswer answer) implements CacheMessage {}
+
+  /** Asks a zone's copy for the filter that covers {@code slot}. */
+  record KeyFilterRequest(long callId, int slot) implements CacheMessage, ReaderMessage {
+    public KeyFilterRequest {
+      Limits.checkRange("slot", slot, 0, Key.SLOT_COUNT - 1);
+    }
+  }
+
+  /** The node's keys in the slots that it fills from another zone. */
+  record KeyFilterReply(long callId, KeyFilter filter) implements CacheMessage {}
 
   /** An answer from an entry, or from the fill that the reader waited for. */
   record Hit(long callId, Answer answer) implements CacheMessage {}

@@ -112,6 +112,11 @@ public final class CacheNode implements ConnectionHandler {
       handleRequest(connection, request);
     } else if (message instanceof CacheMessage.ForwardedGet request) {
       forwarder.forwardRead(connection, request);
+    } else if (message instanceof CacheMessage.KeyFilterRequest request) {
+      connection.send(
+          service == null
+              ? new ControlMessage.Failure(request.callId(), STARTING_ERROR)
+              : service.getExporter().exportKeyFilter(request));
     } else if (message instanceof FeedMessage request
         && service != null
         && request.historyId() == service.getHistoryId()) {

@@ -94,6 +94,10 @@ final class CacheService {
     return state;
   }
 
+  SlotExporter getExporter() {
+    return exporter;
+  }
+
   FeedService getFeed() {
     return feed;
   }
@@ -142,6 +146,7 @@ final class CacheService {
     follower.trackSlots(membership, placement.findTrackedSlots(context.getNodeId()));
     feed.applyPlacement(placement);
     leases.updatePlacement(placement);
+    exporter.setSourcedSlots(placement.findSourcedSlots(context.getNodeId()));
     deltas.updatePlacement(placement);
     if (copyFromPeers) {
       refill.updateSlots(placement);

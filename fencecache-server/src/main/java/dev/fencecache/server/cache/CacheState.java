@@ -2,6 +2,7 @@ package dev.fencecache.server.cache;
 
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.KeyFilter;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxRecord;
@@ -129,6 +130,10 @@ final class CacheState implements FeedSource {
 
   int getEntryCount(int slot) {
     return entries.getEntryCount(slot);
+  }
+
+  void addKeys(int slot, KeyFilter filter) {
+    entries.addKeys(slot, filter);
   }
 
   @Override

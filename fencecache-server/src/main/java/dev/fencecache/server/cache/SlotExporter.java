@@ -1,22 +1,51 @@
 package dev.fencecache.server.cache;
 
 import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.KeyFilter;
 import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
-/** Builds the replies to another node's {@link PeerRefill}. */
+/** Builds the replies to another node's {@link PeerRefill}, and the clients' key filters. */
 final class SlotExporter {
   // Small enough that building or storing a page does not delay clients' reads noticeably.
   private static final int PAGE_BYTES = 64 * 1024;
 
   private final CacheState state;
+  private int[] sourcedSlots = {};
 
   SlotExporter(CacheState state) {
     this.state = state;
+  }
+
+  void setSourcedSlots(SlotSet slots) {
+    sourcedSlots = slots.toArray();
+  }
+
+  /** Halves the range of slots until a filter of the average range is small enough. */
+  Message exportKeyFilter(CacheMessage.KeyFilterRequest request) {
+    long keyCount = Arrays.stream(sourcedSlots).mapToLong(state::getEntryCount).sum();
+    int slotCount = Key.SLOT_COUNT;
+    for (; slotCount > 1 && keyCount > KeyFilter.MAX_KEY_COUNT; keyCount /= 2) {
+      slotCount /= 2;
+    }
+    int firstSlot = request.slot() / slotCount * slotCount;
+    int endSlot = firstSlot + slotCount;
+    int[] slots =
+        Arrays.stream(sourcedSlots).filter(slot -> slot >= firstSlot && slot < endSlot).toArray();
+    var filter =
+        KeyFilter.createEmpty(
+            firstSlot, slotCount, Arrays.stream(slots).map(state::getEntryCount).sum());
+    for (int slot : slots) {
+      state.addKeys(slot, filter);
+    }
+    return new CacheMessage.KeyFilterReply(request.callId(), filter);
   }
 
   Message exportFences(CacheMessage.SlotFencesRequest request) {

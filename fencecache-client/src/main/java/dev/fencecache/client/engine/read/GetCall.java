@@ -3,6 +3,7 @@ package dev.fencecache.client.engine.read;
 import dev.fencecache.client.engine.routing.Call;
 import dev.fencecache.client.engine.routing.LargeValueLink;
 import dev.fencecache.client.engine.routing.Peer;
+import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
@@ -55,8 +56,18 @@ final class GetCall extends Call {
       return new CacheMessage.ForwardedGet(
           target.member.id(), reader.router.getBatcher().getForwardingDelayNanos(), get);
     }
-    return new CacheMessage.Get(
-        callId, read.key, floor.historyId(), position, maxValueBytes, hitOnly, isAwaitingStream());
+    var get =
+        new CacheMessage.Get(
+            callId,
+            read.key,
+            floor.historyId(),
+            position,
+            maxValueBytes,
+            hitOnly,
+            isAwaitingStream());
+    return read.skippedCopy == null || target.isLocal() || get.awaitsStream() || hitOnly
+        ? get
+        : new CacheMessage.SignedGet(get);
   }
 
   /**
@@ -94,21 +105,28 @@ final class GetCall extends Call {
       reader.streamDelay.recordWait(reader.clock.readNanos() - sentAtNanos);
     }
     if (reply instanceof CacheMessage.Hit hit) {
-      read.handleHit(hit.answer(), target);
-      // A near entry's next transfer can wait, so it starts with a request for its delay.
-      if (large
-          && (!LargeValueLink.isLarge(hit.answer())
-              || reader.nearCache.findAnswer(read.key) != null)) {
-        reader.largeKeys.removeKey(read.key);
-      }
-      reader.scheduler.refillPipeline(peer);
+      handleHit(hit.answer());
+    } else if (reply instanceof CacheMessage.SignedHit hit && read.skippedCopy != null) {
+      reader.origins.cacheUpdater.fillSkippedCopy(read.key, hit.answer(), read.skippedCopy);
+      handleHit(hit.answer().answer());
     } else if (reply instanceof CacheMessage.LargeValue redirection && !large) {
       read.handleLargeValue(this, TimeUnit.MILLISECONDS.toNanos(redirection.delayMillis()));
     } else if (reply instanceof CacheMessage.LeaseGrant grant) {
+      reader.router.recordMiss(read.key, peer);
       read.handleLeaseGrant(this, grant);
     } else {
       rejectReply(reply);
     }
+  }
+
+  private void handleHit(Answer answer) {
+    read.handleHit(answer, target);
+    // A near entry's next transfer can wait, so it starts with a request for its delay.
+    if (large
+        && (!LargeValueLink.isLarge(answer) || reader.nearCache.findAnswer(read.key) != null)) {
+      reader.largeKeys.removeKey(read.key);
+    }
+    reader.scheduler.refillPipeline(peer);
   }
 
   /** Returns whether the node's stream had not passed the staleness floor. */

@@ -23,6 +23,9 @@ abstract class RoutedOperation extends Operation {
   final Router router;
   final Key key;
 
+  /** This zone's copy, if the first attempt passed over it because it lacks the key. */
+  @Nullable Peer skippedCopy;
+
   // Bit i is set once the node at rank i of the preference list has been asked.
   private int triedRanks;
   private int sentAttemptCount;
@@ -104,6 +107,10 @@ abstract class RoutedOperation extends Operation {
     int rank = router.selectRank(key, triedRanks);
     if (rank == Router.NO_RANK) {
       return null;
+    }
+    if (rank == 0 && sentAttemptCount == 0) {
+      rank = router.skipEmptyCopy(key);
+      skippedCopy = rank == 0 ? null : nodes[0];
     }
     triedRanks |= 1 << rank;
     return nodes[rank];

@@ -62,6 +62,14 @@ public final class CacheUpdater {
     }
   }
 
+  /** Fills the copy that a read has passed over because it lacked the key. */
+  public void fillSkippedCopy(Key key, SignedAnswer answer, Peer copy) {
+    var fill = new CacheMessage.Fill(key, CacheMessage.SKIPPED_LEASE, answer);
+    if (copy.isConnected() && copy.canSend(fill)) {
+      copy.deferMessage(fill, FILL_DELAY_NANOS);
+    }
+  }
+
   /** Offers the answer with which {@code filledNode} was filled to the other copies. */
   public void offerFill(
       Key key, SignedAnswer answer, Peer filledNode, CacheMessage.LeaseGrant grant) {

@@ -49,6 +49,7 @@ public final class Router {
   private final Timer clockSampleTimer;
   private final HedgeBudget hedgeBudget;
   private final ReadBatcher batcher;
+  private final ZoneFilters zoneFilters;
   private final Map<Member, Peer> peers = new LinkedHashMap<>();
   private final Location configuredLocation;
   private Location location;
@@ -81,6 +82,7 @@ public final class Router {
     this.replicaBaseline = new LatencyBaseline(context.getClock(), minHedgeDelay);
 
     this.batcher = new ReadBatcher(context, deadlines);
+    this.zoneFilters = new ZoneFilters(context, this);
     this.reconnector = new Reconnector(context);
     this.locator = new PrimaryLocator(context, Membership.EMPTY, this::changePrimary);
     this.clockSampleTimer =
@@ -123,6 +125,8 @@ public final class Router {
 
     cacheNodes = placement.getCacheNodes().stream().map(this::connectPeer).toArray(Peer[]::new);
     batcher.setNodes(cacheNodes);
+    zoneFilters.setNodeCount(
+        placement.isZoned() ? (int) Arrays.stream(cacheNodes).filter(Peer::isLocal).count() : 0);
     zoneWarning = describeMissingZone();
     cacheBaseline.setPeers(List.of(cacheNodes));
     updateReplicas();
@@ -228,6 +232,32 @@ public final class Router {
       source.checkHealth();
     }
     return null;
+  }
+
+  /**
+   * Returns the rank of the fill source of this zone's copy if that lacks {@code key}, and
+   * otherwise 0. The caller must offer the source's answer to the copy.
+   */
+  public int skipEmptyCopy(Key key) {
+    Peer[] nodes = getPreferenceList(key);
+    Peer source = isSourcedCopy(key, nodes[0]) ? findFillSource(key, nodes[0]) : null;
+    return source != null && zoneFilters.takePredictedMiss(key, nodes[0])
+        ? Arrays.asList(nodes).indexOf(source)
+        : 0;
+  }
+
+  /** Records that {@code node} has granted a lease on {@code key}. */
+  public void recordMiss(Key key, Peer node) {
+    if (isSourcedCopy(key, node)) {
+      zoneFilters.recordMiss(key, node);
+    }
+  }
+
+  private boolean isSourcedCopy(Key key, Peer node) {
+    return placement.isZoned()
+        && node.isLocal()
+        && getPreferenceList(key)[0].equals(node)
+        && !getNode(key.getSlot(), 0).equals(node);
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.fencecache.server.cache.entries;
 
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.KeyFilter;
 
 /**
  * Maps keys to entry addresses, with one linear-probing table per slot. The tables are records in
@@ -42,6 +43,15 @@ final class EntryIndex {
   /** Returns the entry address in a cell, or {@link EntryStore#NO_ENTRY}. */
   long getAddress(int slot, int cellIndex) {
     return records.getCell(tableAddresses[slot], cellIndex) & ((1L << ADDRESS_BITS) - 1);
+  }
+
+  void addTags(int slot, KeyFilter filter) {
+    for (int index = 0; index < cellCounts[slot]; index++) {
+      long cell = records.getCell(tableAddresses[slot], index);
+      if (cell != 0) {
+        filter.addKey(slot, extractTag(cell));
+      }
+    }
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.fencecache.server.cache.entries;
 
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.KeyFilter;
 import dev.fencecache.core.data.ValueEdits;
 import dev.fencecache.core.message.BorrowedHit;
 import dev.fencecache.core.metrics.Counter;
@@ -295,6 +296,11 @@ public final class EntryStore {
       }
     }
     return END_CURSOR;
+  }
+
+  /** Adds the slot's keys, including outdated ones. */
+  public void addKeys(int slot, KeyFilter filter) {
+    index.addTags(slot, filter);
   }
 
   public long getEntryCount() {
