@@ -146,7 +146,9 @@ final class CacheService {
     follower.trackSlots(membership, placement.findTrackedSlots(context.getNodeId()));
     feed.applyPlacement(placement);
     leases.updatePlacement(placement);
-    exporter.setSourcedSlots(placement.findSourcedSlots(context.getNodeId()));
+    SlotSet sourcedSlots = placement.findSourcedSlots(context.getNodeId());
+    exporter.setSourcedSlots(sourcedSlots);
+    state.setSourcedSlots(sourcedSlots);
     deltas.updatePlacement(placement);
     if (copyFromPeers) {
       refill.updateSlots(placement);

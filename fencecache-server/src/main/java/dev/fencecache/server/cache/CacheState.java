@@ -7,6 +7,7 @@ import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.PrefixKeys;
+import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.data.ValueEdits;
 import dev.fencecache.core.message.BorrowedHit;
 import dev.fencecache.core.message.CacheMessage;
@@ -130,6 +131,10 @@ final class CacheState implements FeedSource {
 
   int getEntryCount(int slot) {
     return entries.getEntryCount(slot);
+  }
+
+  void setSourcedSlots(SlotSet slots) {
+    entries.setSourcedSlots(slots);
   }
 
   void addKeys(int slot, KeyFilter filter) {

@@ -3,6 +3,7 @@ package dev.fencecache.server.cache.entries;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.KeyFilter;
+import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.data.ValueEdits;
 import dev.fencecache.core.message.BorrowedHit;
 import dev.fencecache.core.metrics.Counter;
@@ -55,6 +56,7 @@ public final class EntryStore {
   private final Counter evictionCounter;
   private final Counter oversizeCounter;
   private final Counter skippedSpareCounter;
+  private SlotSet sourcedSlots = SlotSet.of();
   private long entryCount;
 
   // Includes spare entries that were read, until a tail reaches them: reads run concurrently.
@@ -73,6 +75,14 @@ public final class EntryStore {
     evictionCounter = metrics.getCounter("evicted_keys_total");
     oversizeCounter = metrics.getCounter("oversize_entries_total");
     skippedSpareCounter = metrics.getCounter("fills_total", "outcome", "no_memory");
+  }
+
+  /**
+   * Sets the slots that are filled from another zone. Their entries stay spare while the store is
+   * not full, because the eviction of an owner's entry costs a database read.
+   */
+  public void setSourcedSlots(SlotSet slots) {
+    sourcedSlots = slots;
   }
 
   /** Returns the address of the entry for {@code key}, or {@link #NO_ENTRY}. */
@@ -180,12 +190,15 @@ public final class EntryStore {
     if (oldAddress != NO_ENTRY) {
       removeEntry(oldAddress);
     }
-    boolean spare = !requested && !readBefore;
+    int slot = key.getSlot();
+    boolean spare = staysSpare(slot) || (!requested && !readBefore);
     if (spare && isFull()) {
       skippedSpareCounter.increment();
       return false;
     }
-    int slot = key.getSlot();
+    if (spare && requested) {
+      ghostFilter.addKey(slot, EntryIndex.computeTag(key.getHash()));
+    }
     int size = Records.computeEntryBytes(key, answer);
     if (size <= mainRing.getCapacityBytes() / 2 && reserveCell(slot)) {
       boolean admitted =
@@ -334,6 +347,10 @@ public final class EntryStore {
     return isOutdated(address) || (isSpare(address) && records.getFrequency(address) == 0);
   }
 
+  private boolean staysSpare(int slot) {
+    return sourcedSlots.contains(slot) && !isFull();
+  }
+
   private boolean isSpare(long address) {
     return records.getKind(address) == Records.SPARE_ENTRY || isOutdated(address);
   }
@@ -443,10 +460,14 @@ public final class EntryStore {
     int size = records.getSize(address);
     if (records.getKind(address) == Records.TABLE) {
       index.freeTableIfEmpty(records.getSlot(address));
-    } else if (!isUnreadSpare(address)) {
+    } else if (isUnreadSpare(address)) {
+      if (!fitsInMainRing(requiredBytes)) {
+        evictEntry(address);
+      }
+    } else if (!isSpare(address) || !staysSpare(records.getSlot(address))) {
       clearSpareFlag(address);
     } else if (!fitsInMainRing(requiredBytes)) {
-      evictEntry(address);
+      records.setFrequency(address, records.getFrequency(address) - 1);
     }
     mainRing.removeTail();
     if (records.getKind(address) != Records.DEAD) {

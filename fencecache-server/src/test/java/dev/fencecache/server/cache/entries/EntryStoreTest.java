@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.metrics.Metrics;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -124,6 +125,51 @@ class EntryStoreTest {
     assertThat(store.putEntry(createKey(0), createAnswer(1000), /* requested= */ false)).isTrue();
     assertThat(store.putEntry(createKey(5000), createAnswer(1000), /* requested= */ false))
         .isFalse();
+  }
+
+  @Test
+  void evictsNoOwnedEntryForTheCopiesOfAnotherZone() {
+    EntryStore store = createStore(4 << 20);
+    store.setSourcedSlots(SlotSet.select(slot -> slot % 3 != 0));
+    List<Key> keys = IntStream.range(0, 6000).mapToObj(EntryStoreTest::createKey).toList();
+    keys.forEach(key -> store.putEntry(key, createAnswer(1000), /* requested= */ true));
+    List<Key> copiedKeys = keys.stream().filter(key -> key.getSlot() % 3 != 0).toList();
+
+    int popularMissCount = 0;
+    for (int step = 0; step < 100_000; step++) {
+      boolean popular = step % 2 == 0;
+      Key key = copiedKeys.get(random.nextInt(popular ? 100 : copiedKeys.size()));
+      if (containsKey(store, key)) {
+        store.recordAccess(store.findEntry(key));
+      } else {
+        popularMissCount += popular ? 1 : 0;
+        store.putEntry(key, createAnswer(1000), /* requested= */ true);
+      }
+    }
+
+    assertThat(keys).allMatch(key -> key.getSlot() % 3 != 0 || containsKey(store, key));
+    assertThat(popularMissCount).isLessThan(500);
+  }
+
+  @Test
+  void keepsAnInvalidatedEntryOnlyAsABaseAndEvictsItFirst() {
+    EntryStore store = createStore(4 << 20);
+    scanKeys(store, 0, 1000);
+    store.recordAccess(store.findEntry(createKey(0)));
+    store.invalidateEntry(createKey(0).getHash(), ++position, 1);
+    store.invalidateEntry(createKey(1).getHash(), ++position, 1);
+
+    assertThat(store.findBase(createKey(0))).isNotEqualTo(EntryStore.NO_ENTRY);
+    assertThat(store.findBase(createKey(1))).isEqualTo(EntryStore.NO_ENTRY);
+    assertThat(containsKey(store, createKey(0))).isFalse();
+    assertThat(listKeys(store)).hasSize(998).hasSize((int) store.getEntryCount());
+
+    for (int step = 0; step < 20_000; step++) {
+      store.putEntry(createKey(2 + step % 3500), createMixedSizeAnswer(), /* requested= */ true);
+    }
+
+    assertThat(store.findBase(createKey(0))).isEqualTo(EntryStore.NO_ENTRY);
+    assertThat(store.getSpareBytes()).isZero();
   }
 
   @Test
