@@ -91,6 +91,14 @@ groups:
         annotations:
           summary: "{{ $labels.node }} reports the PostgreSQL problem {{ $labels.cause }}."
 
+      # The table keeps its size after a burst, so only growth shows a problem.
+      - alert: FenceCacheOutboxGrowing
+        expr: delta(fencecache_postgres_outbox_bytes[10m]) > 128 * 1024 * 1024
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The outbox that {{ $labels.node }} reads keeps growing."
+
       - alert: FenceCacheInternalErrors
         expr: fencecache_internal_errors_total > (fencecache_internal_errors_total offset 10m or 0 * fencecache_ready)
         labels: {severity: warning}

@@ -211,6 +211,19 @@ tests:
           - exp_labels: {severity: warning, node: cache-1}
             exp_annotations: {summary: "cache-1 logged an unexpected exception."}
 
+  - name: OutboxGrowing
+    interval: 1m
+    input_series:
+      - {series: 'fencecache_postgres_outbox_bytes{node="primary-1"}', values: 0+50000000x40}
+      - {series: 'fencecache_postgres_outbox_bytes{node="primary-2"}', values: 0x5 9000000000x35}
+    alert_rule_test:
+      - {alertname: FenceCacheOutboxGrowing, eval_time: 15m}
+      - alertname: FenceCacheOutboxGrowing
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: primary-1}
+            exp_annotations: {summary: "The outbox that primary-1 reads keeps growing."}
+
   - name: CertificateExpiring
     interval: 10s
     input_series:

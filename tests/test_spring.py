@@ -18,7 +18,9 @@ PORT_MESSAGE = "Tomcat started on port "
 
 
 @contextlib.contextmanager
-def run_shop(class_name: str, directory: Path, database: Database, cluster: Cluster, *options: str) -> Iterator[str]:
+def run_shop(
+    class_name: str, directory: Path, database: Database, cluster: Cluster, *options: str, timeout_s: int = 60
+) -> Iterator[str]:
     """Runs the application class_name on the libraries of the example shop, and yields its URL."""
     with zipfile.ZipFile(FENCECACHE.parent / "examples/catalog/target/catalog.jar") as archive:
         archive.extractall(directory / "shop")
@@ -26,8 +28,8 @@ def run_shop(class_name: str, directory: Path, database: Database, cluster: Clus
         "bash", "-c", LAUNCH_SCRIPT, str(directory / "shop"), class_name,
         "--server.address=127.0.0.1", "--server.port=0", f"--spring.datasource.url={database.url}",
         f"--fencecache.seeds=127.0.0.1:{cluster.list_nodes('cache')[0]['port']}",
-        f"--fencecache.credential={cluster.read_credential('read')}", "--fencecache.timeout=60s",
-        "--fencecache.connect-timeout=60s", *options]
+        f"--fencecache.credential={cluster.read_credential('read')}", f"--fencecache.timeout={timeout_s}s",
+        f"--fencecache.connect-timeout={timeout_s}s", *options]
     with subprocess.Popen(command, cwd=FENCECACHE.parent, stdout=subprocess.PIPE, text=True) as server:
         try:
             yield f"http://127.0.0.1:{read_port(server)}"

@@ -35,7 +35,8 @@ require_test_programs() {
   local entry
   # Each entry is COMMAND:PACKAGE.
   for entry in mvn:maven memcached:memcached openssl:openssl chromium:chromium curl:curl \
-    redis-cli:redis-tools ip:iproute2 nft:nftables strace:strace patroni:patroni etcd:etcd-server; do
+    redis-cli:redis-tools ip:iproute2 nft:nftables strace:strace patroni:patroni etcd:etcd-server \
+    prometheus:prometheus; do
     PATH=$PATH:/usr/sbin require_command "${entry%:*}" "${entry#*:}"
   done
   compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || require_command initdb postgresql

@@ -17,6 +17,7 @@ import dev.fencecache.cli.cluster.StopCommand;
 import dev.fencecache.cli.cluster.UpCommand;
 import dev.fencecache.cli.common.ExitCodes;
 import dev.fencecache.cli.data.DeleteCommand;
+import dev.fencecache.cli.data.ExplainCommand;
 import dev.fencecache.cli.data.GetCommand;
 import dev.fencecache.cli.data.PutCommand;
 import dev.fencecache.cli.importing.ImportCommand;
@@ -62,6 +63,7 @@ import picocli.CommandLine.Command;
       NodeCommand.class,
       GatewayCommand.class,
       GetCommand.class,
+      ExplainCommand.class,
       PutCommand.class,
       DeleteCommand.class,
       ImportCommand.class,

@@ -98,6 +98,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private final ListingMaintainer listingMaintainer;
   private final PermitDrawer permitDrawer;
   private final TableMonitor tableMonitor;
+  private final TableMetrics tableMetrics;
   private LogPosition head = new LogPosition(LogPosition.NO_HISTORY, 0);
   private List<Timer> timers = List.of();
   private long pollStartNanos;
@@ -137,6 +138,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     commitQueue = new CommitQueue(context, executor, catalogCache, settings.requestRetention());
     reservedCommitQueue =
         new CommitQueue(context, executor, catalogCache, settings.requestRetention());
+    tableMetrics = new TableMetrics(context, executor, catalogCache);
     tableMonitor = new TableMonitor(context, executor);
     permitDrawer = new PermitDrawer(executor, sequencer);
     cleaner = new LogCleaner(executor, catalogCache, settings);
@@ -239,7 +241,8 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   }
 
   @Override
-  public void read(List<Key> keys, Callback<List<@Nullable Answer>> callback) {
+  public void read(List<Key> keys, Callback<List<@Nullable Answer>> untimed) {
+    Callback<List<@Nullable Answer>> callback = tableMetrics.timeRead(keys, untimed);
     if (!checkAvailable(callback) || !chargeReads(keys.size(), callback)) {
       return;
     }
@@ -569,6 +572,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private void startCleanup() {
     if (machine.isWritable()) {
       cleaner.startCleanup(sequencer.getLog());
+      tableMetrics.measureOutbox();
     }
   }
 
@@ -580,6 +584,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
 
     @Override
     public void onPage(Page page) {
+      tableMetrics.countWrites(page.keys());
       replication.onPage(page.end().position(), page.keys(), !page.prefixes().isEmpty());
     }
 

@@ -1,12 +1,16 @@
 package dev.fencecache.spring;
 
 import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.client.micrometer.FenceCacheMetrics;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import javax.sql.DataSource;
+import org.apache.commons.logging.LogFactory;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.config.BeanDefinition;
 import org.springframework.beans.factory.config.BeanPostProcessor;
@@ -64,7 +68,17 @@ public final class FenceCacheAutoConfiguration {
   @Bean
   @ConditionalOnMissingBean
   FenceCacheClient fenceCacheClient(FenceCacheProperties properties) throws IOException {
-    return properties.createClientBuilder().build();
+    FenceCacheClient.Builder builder = properties.createClientBuilder();
+    try {
+      return builder.build();
+    } catch (UnavailableException e) {
+      if (properties.maxFallbackReads() == 0) {
+        throw e;
+      }
+      LogFactory.getLog(FenceCacheAutoConfiguration.class)
+          .warn("Reads go to the database until the cache answers: " + e.getMessage());
+      return builder.connectTimeout(Duration.ZERO).warmUpTimeout(Duration.ZERO).build();
+    }
   }
 
   /** The client is resolved late, because the application's client can depend on a data source. */
@@ -92,20 +106,27 @@ public final class FenceCacheAutoConfiguration {
 
   /**
    * The application's own mapper describes its HTTP API, not its columns. The dependency on {@code
-   * unusedClient} keeps the client open for as long as the template's users exist.
+   * client} keeps it open for as long as the template's users exist.
    */
   @Bean
   FenceCacheTemplate fenceCacheTemplate(
       SessionLocator sessions,
-      FenceCacheClient unusedClient,
+      FenceCacheClient client,
+      FenceCacheProperties properties,
+      ObjectProvider<DataSource> dataSource,
       ObjectProvider<com.fasterxml.jackson.databind.Module> modules,
       ApplicationContext context) {
     if (isReactive(context)) {
       throw new IllegalStateException(
           "the fencecache starter cannot show a WebFlux user their own edits; depend on fencecache-client instead, and pass session tokens");
     }
+    int maxReadCount = properties.maxFallbackReads();
     return new FenceCacheTemplate(
-        sessions, new RowDecoder(modules.orderedStream().toList(), context));
+        sessions,
+        new RowDecoder(modules.orderedStream().toList(), context),
+        maxReadCount == 0
+            ? null
+            : new DatabaseFallback(client, dataSource.getObject(), maxReadCount));
   }
 
   /** Spring Boot 3 and 4 have the interface in different packages. */

@@ -26,6 +26,8 @@ import org.springframework.util.unit.DataSize;
  * @param warmUpTimeout How long start-up may prepare the client for full traffic. 0 skips that.
  * @param nearCacheSize Heap for answers kept in this process. 0 turns the near cache off.
  * @param zone This process's zone, as the cluster spells it. By default, FENCECACHE_ZONE.
+ * @param maxFallbackReads While the cache is unavailable, this many of the template's reads at a
+ *     time go to the DataSource, counting all servers. With 0 they fail.
  * @param cookie The cookies that carry each user's session.
  */
 @ConfigurationProperties("fencecache")
@@ -40,7 +42,15 @@ public record FenceCacheProperties(
     @Nullable Duration warmUpTimeout,
     @Nullable DataSize nearCacheSize,
     @Nullable String zone,
+    int maxFallbackReads,
     @DefaultValue Cookie cookie) {
+  /** Validates the properties that the client's builder does not. */
+  public FenceCacheProperties {
+    if (maxFallbackReads < 0) {
+      throw new IllegalArgumentException(
+          "fencecache.max-fallback-reads=" + maxFallbackReads + " must not be negative");
+    }
+  }
 
   /**
    * The {@code fencecache.cookie.*} properties.

@@ -9,6 +9,7 @@ import dev.fencecache.client.Session;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.InvalidTokenException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.springframework.dao.TypeMismatchDataAccessException;
 
 /**
@@ -28,8 +31,11 @@ import org.springframework.dao.TypeMismatchDataAccessException;
 public final class FenceCacheTemplate {
   private final SessionLocator sessions;
   private final RowDecoder decoder;
+  private final @Nullable DatabaseFallback fallback;
 
-  FenceCacheTemplate(SessionLocator sessions, RowDecoder decoder) {
+  FenceCacheTemplate(
+      SessionLocator sessions, RowDecoder decoder, @Nullable DatabaseFallback fallback) {
+    this.fallback = fallback;
     this.sessions = sessions;
     this.decoder = decoder;
   }
@@ -54,8 +60,10 @@ public final class FenceCacheTemplate {
   /** Reads up to 1,000 keys, and returns those that exist, in order. Fails if any key fails. */
   public <T> Map<String, T> getAll(Collection<String> keys, Class<T> type) {
     List<String> keyList = List.copyOf(keys);
-    Iterator<ReadResult> results =
-        runRead(session -> session.getAll(keyList).stream().map(KeyResult::getResult).toList())
+    Iterator<byte @Nullable []> results =
+        readValues(
+                keyList,
+                session -> session.getAll(keyList).stream().map(KeyResult::getResult).toList())
             .iterator();
     var values = new LinkedHashMap<String, T>();
     for (String key : keyList) {
@@ -96,12 +104,23 @@ public final class FenceCacheTemplate {
     sessions.markUserWriting();
   }
 
-  private ReadResult readRow(String key, ReadOptions options) {
-    return runRead(session -> session.get(key, options));
+  private byte @Nullable [] readRow(String key, ReadOptions options) {
+    return readValues(List.of(key), session -> List.of(session.get(key, options))).get(0);
   }
 
-  private <T> T runRead(Function<Session, T> read) {
+  private List<byte @Nullable []> readValues(
+      List<String> keys, Function<Session, List<ReadResult>> read) {
     UserSession session = sessions.getCurrentSession();
+    Supplier<List<byte @Nullable []>> cacheRead =
+        () -> {
+          var values = new ArrayList<byte @Nullable []>(keys.size());
+          runRead(session, read).forEach(result -> values.add(result.getValue()));
+          return values;
+        };
+    return fallback == null ? cacheRead.get() : fallback.readValues(keys, session, cacheRead);
+  }
+
+  private static <T> T runRead(UserSession session, Function<Session, T> read) {
     try {
       return session.execute(read);
     } catch (InvalidTokenException e) {
@@ -110,8 +129,7 @@ public final class FenceCacheTemplate {
     }
   }
 
-  private <T> Optional<T> decodeValue(String key, ReadResult result, JavaType type) {
-    byte[] value = result.getValue();
+  private <T> Optional<T> decodeValue(String key, byte @Nullable [] value, JavaType type) {
     if (value == null) {
       return Optional.empty();
     }

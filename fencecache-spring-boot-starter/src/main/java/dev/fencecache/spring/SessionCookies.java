@@ -135,7 +135,9 @@ final class SessionCookies {
     if (response.isCommitted()) {
       return;
     }
-    if (commitHeaders.isEmpty() && session.hasRecordedCommits()) {
+    // No token covers a read of the database, just as none covers a write in SQL.
+    if (commitHeaders.isEmpty()
+        && (session.hasRecordedCommits() || (tracksReads && session.hasReadDatabase()))) {
       commitHeaders =
           formatHeaders(
               List.of(

@@ -29,6 +29,7 @@ final class UserSession {
   // Whether the user has commits that the token may not cover. Guarded by this.
   private boolean startsWithProbe;
   private volatile boolean hasRecordedCommits;
+  private volatile boolean hasReadDatabase;
   private volatile boolean isWriting;
   private volatile @Nullable Session session;
 
@@ -47,11 +48,21 @@ final class UserSession {
   /** Makes the next read probe the primary first. */
   synchronized void recordCommit() {
     hasRecordedCommits = true;
+    requireProbe();
+  }
+
+  private synchronized void requireProbe() {
     startsWithProbe = true;
     Session current = session;
     if (current != null) {
       current.recordDatabaseCommit();
     }
+  }
+
+  /** Keeps later reads from returning an older value than one just read from the primary. */
+  void recordDatabaseRead() {
+    hasReadDatabase = true;
+    requireProbe();
   }
 
   /** Assumes that this request can commit at any time, without a call of {@link #recordCommit}. */
@@ -62,6 +73,10 @@ final class UserSession {
 
   boolean hasRecordedCommits() {
     return hasRecordedCommits;
+  }
+
+  boolean hasReadDatabase() {
+    return hasReadDatabase;
   }
 
   /** Returns the session, unless no call has used it. */

@@ -144,31 +144,42 @@ final class ListingQueries {
    * the order of the tables to the planner.
    */
   String createJoinedValue(String primaryKey) {
-    var entries = new EntryTable(view, listing);
     int pageIndex =
         listing.paging() == null ? primaryKey.length() : primaryKey.lastIndexOf(':') + 1;
     String listKey = primaryKey.substring(0, pageIndex);
     String page = primaryKey.substring(pageIndex);
-    String rows =
-        "FROM %s, %s t0, %s WHERE %s AND %s"
-            .formatted(
-                Filter.CLOCK_SOURCE,
-                view.table().toSql(),
-                createJoinedRows(""),
-                createKeyCondition(listKey),
-                Filter.createCondition(view.selection().filters().stream()));
-    if (page.equals(Paging.COUNT_PART)) {
-      return "(SELECT convert_to(count(*)::text, 'UTF8') %s)".formatted(rows);
-    }
+    String condition = createKeyCondition(listKey);
+    return page.equals(Paging.COUNT_PART)
+        ? createJoinedCount(condition)
+        : createJoinedItems(condition, Sql.quoteLiteral(listKey), page.isEmpty() ? "1" : page);
+  }
+
+  String createJoinedCount(String keyCondition) {
+    return "(SELECT convert_to(count(*)::text, 'UTF8') %s)".formatted(createListRows(keyCondition));
+  }
+
+  /** All three parameters are SQL. */
+  String createJoinedItems(String keyCondition, String listKey, String pageNumber) {
+    var entries = new EntryTable(view, listing);
     String items =
-        "SELECT %s %s%s LIMIT %s OFFSET %s"
+        "SELECT %s %s%s LIMIT %4$s OFFSET (%5$s::bigint - 1) * %4$s"
             .formatted(
                 createItem(),
-                rows,
+                createListRows(keyCondition),
                 view.selection().createOrderClause(),
                 entries.getPageSize(),
-                page.isEmpty() ? 0 : (Long.parseLong(page) - 1) * entries.getPageSize());
-    return entries.wrapItems(items, Sql.quoteLiteral(listKey));
+                pageNumber);
+    return entries.wrapItems(items, listKey);
+  }
+
+  private String createListRows(String keyCondition) {
+    return "FROM %s, %s t0, %s WHERE %s AND %s"
+        .formatted(
+            Filter.CLOCK_SOURCE,
+            view.table().toSql(),
+            createJoinedRows(""),
+            keyCondition,
+            Filter.createCondition(view.selection().filters().stream()));
   }
 
   private String createKeyCondition(String listKey) {

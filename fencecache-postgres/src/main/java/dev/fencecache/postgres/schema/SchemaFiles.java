@@ -25,7 +25,8 @@ final class SchemaFiles {
               "format-5-commits.sql",
               "format-5-failover.sql",
               "format-5-catalog.sql",
-              "format-5-listings.sql"));
+              "format-5-listings.sql",
+              "format-5-fallback.sql"));
 
   /** The functions of the current format. An upgrade drops all older ones. */
   private static final List<String> FUNCTION_FILES =
@@ -47,6 +48,7 @@ final class SchemaFiles {
           "cleanup.sql",
           "guard.sql",
           "listing.sql",
+          "fallback.sql",
           "install.sql");
 
   /** The functions that only older formats have. */

@@ -168,6 +168,9 @@ final class ScriptPlanner {
       parts.add(ListingScripts.createListings(isSchemaAltered ? definitions : stored));
       removed.forEach(definition -> parts.add(Scripts.callWithPrefix("remove_prefix", definition)));
       stored.forEach(definition -> parts.add(Scripts.storeDefinition(definition)));
+      removed.forEach(definition -> parts.add(ValueQueries.deleteQuery(definition)));
+      (isSchemaAltered ? definitions : stored)
+          .forEach(definition -> parts.add(ValueQueries.storeQuery(definition)));
       // The id is a hash, so that a printed script also runs on another database in the same state.
       String json = definitions.stream().map(Definition::formatJson).toList().toString();
       parts.add(

@@ -3,6 +3,7 @@ package dev.fencecache.server.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fencecache.core.metrics.Counter;
+import dev.fencecache.core.metrics.Histogram;
 import dev.fencecache.core.metrics.MetricId;
 import dev.fencecache.core.metrics.Metrics;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -14,6 +15,13 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +102,32 @@ public final class PrometheusExporter {
             new FileDescriptorMetrics(),
             new UptimeMetrics())
         .forEach(binder -> binder.bindTo(registry));
+    registry.getPrometheusRegistry().register((MultiCollector) this::collectHistograms);
     return registry;
+  }
+
+  /** Micrometer cannot export buckets that were counted before it was loaded. */
+  private MetricSnapshots collectHistograms() {
+    var buildersByName = new HashMap<String, HistogramSnapshot.Builder>();
+    metrics
+        .getHistograms()
+        .forEach(
+            (id, histogram) ->
+                buildersByName
+                    .computeIfAbsent(
+                        id.name(), name -> HistogramSnapshot.builder().name(PREFIX + name))
+                    .dataPoint(createDataPoint(id, histogram)));
+    MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+    buildersByName.values().forEach(builder -> snapshots.metricSnapshot(builder.build()));
+    return snapshots.build();
+  }
+
+  private HistogramDataPointSnapshot createDataPoint(MetricId id, Histogram histogram) {
+    return HistogramDataPointSnapshot.builder()
+        .labels(Labels.of(labels).merge(Labels.of(id.labels().toArray(String[]::new))))
+        .classicHistogramBuckets(
+            ClassicHistogramBuckets.of(Histogram.listBoundSeconds(), histogram.copyCounts()))
+        .sum(histogram.getSumSeconds())
+        .build();
   }
 }

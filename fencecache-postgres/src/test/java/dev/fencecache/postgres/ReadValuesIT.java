@@ -1,0 +1,112 @@
+package dev.fencecache.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.schema.Installer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The function with which applications compute values while the cache is unavailable. */
+class ReadValuesIT extends ListingFixture {
+  private static final String TAG_VIEWS =
+      """
+      "tagged": {"table": "tag", "list": true, "key": ["name"], "order_by": ["product_id"],
+                 "reference": {"page": {"view": "page", "on": ["product_id"]}}, "page_size": 1},
+      "mood":   {"table": "tag", "list": true, "key": ["mood"], "order_by": ["product_id"], "columns": ["product_id"]},
+      "menu":   {"table": "seller", "list": true, "key": [], "order_by": ["id"], "columns": ["name"]}
+      """;
+
+  @Test
+  void returnsTheSameBytesAsAnOrigin() throws SQLException {
+    runSql(
+        """
+        CREATE TYPE mood AS ENUM ('calm', 'a:b');
+        CREATE TABLE tag (
+          name text, product_id bigint, mood mood, added_at timestamptz DEFAULT '2026-03-01 09:30Z',
+          duration interval DEFAULT '1 day', weight float8 DEFAULT 0.1, PRIMARY KEY (name, product_id));
+        INSERT INTO tag VALUES ('50%: it''s', 42, 'calm'), ('50%: it''s', 43, 'a:b'), ('new', 99, 'calm')
+        """);
+    installViews(String.join(",", CATALOG_VIEWS, LISTING_VIEW, TAG_VIEWS));
+    installTable("tag");
+    TestOrigin origin = startPrimaryOrigin();
+    awaitListings(origin);
+    List<String> keys =
+        """
+        page:42|page:43|page:99|page:042|page: 42|page:x|page:|page:99999999999999999999|slug:lamp|top:7|top:8|top:07
+        listing:7:1:1|listing:7:1:3|listing:7:1:4|listing:7:1:5|listing:7:1:0|listing:7:1:01|listing:7:1:count
+        listing:8:1:1|listing:07:1:1|listing:7:1|listing:7:1:1:1|listing:7:1:|listing:
+        tagged:50%25%3A it's:1|tagged:50%25%3A it's:2|tagged:50%: it's:1|tagged:new:1|mood:calm|mood:a:b|mood:other
+        menu:|menu:1|tag:new:99|tag:50%25%3A it's:42|tag:new|tag:new:99:1
+        """
+            .lines()
+            .flatMap(line -> List.of(line.split("[|]", -1)).stream())
+            .toList();
+    Connection application = openSession();
+    Sql.runStatements(application, "SET TimeZone = 'Asia/Tokyo'; SET extra_float_digits = -5");
+
+    List<String> values = readValues(application, keys, 1);
+
+    for (int index = 0; index < keys.size(); index++) {
+      assertThat(values.get(index))
+          .as(keys.get(index))
+          .isEqualTo(readExpanded(origin, keys.get(index)));
+    }
+    assertThat(values.getFirst()).contains("Acme", "Sale");
+  }
+
+  @Test
+  void refusesUnknownPrefixStandbyAndExcessReader() throws Exception {
+    installTable("seller");
+    installTable("variant");
+    var installer = new Installer(connection);
+    installer.runScript(installer.planUninstall(List.of("variant")));
+    Connection standby = registerResource(startStandby().openConnection());
+    Connection application = openSession();
+    beginTransaction("SELECT fencecache.read_values('{}', 1)");
+
+    assertThatThrownBy(() -> readValues(standby, List.of("seller:1"), 1))
+        .hasMessageContaining("standby");
+    assertThatThrownBy(() -> readValues(application, List.of("seller:1"), 1))
+        .hasMessageContaining("max_reader_count=1");
+    assertThatThrownBy(() -> readValues(application, List.of("variant:L-1"), 2))
+        .hasMessageContaining("no table or view");
+  }
+
+  @Test
+  void needsTheCallersOwnPrivilegesAndDisturbsNoCachedKey() throws SQLException {
+    runSql("CREATE ROLE app; GRANT USAGE ON SCHEMA public TO app; GRANT SELECT ON seller TO app");
+    installViews(CATALOG_VIEWS);
+    TestOrigin origin = startPrimaryOrigin();
+    var start = origin.probe();
+    runSql(
+        """
+        GRANT USAGE ON SCHEMA fencecache TO app;
+        GRANT SELECT ON fencecache.value_query, fencecache.source_table TO app
+        """);
+    Connection application = openSession();
+    Sql.runStatements(application, "SET ROLE app");
+
+    assertThat(readValues(application, List.of("seller:1"), 1))
+        .containsExactly("{\"name\":\"Acme\"}");
+    assertThatThrownBy(() -> readValues(application, List.of("page:42"), 1))
+        .hasMessageContaining("permission denied for table");
+    assertThat(origin.listInvalidations(start)).isEmpty();
+  }
+
+  private static List<String> readValues(Connection session, List<String> keys, int maxReaderCount)
+      throws SQLException {
+    var values = new ArrayList<String>();
+    String query = "SELECT fencecache.read_values(?, ?::int) AS value";
+    for (var row : Sql.queryRows(session, query, keys.toArray(String[]::new), maxReaderCount)) {
+      byte[] value = row.findBytes("value");
+      values.add(value == null ? null : new String(value, UTF_8));
+    }
+    return values;
+  }
+}
