@@ -40,8 +40,6 @@ import org.slf4j.LoggerFactory;
  */
 final class FallbackDatabase implements ManagedDatabase, ConnectionHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(FallbackDatabase.class);
-  private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
-  private static final Duration TAKEOVER_DELAY = Duration.ofSeconds(1);
 
   /** Longer than any call that is in flight when this origin steps down. */
   private static final Duration CLOSE_DELAY = Duration.ofMinutes(1);
@@ -65,8 +63,7 @@ final class FallbackDatabase implements ManagedDatabase, ConnectionHandler {
 
   private long lastCallId;
 
-  /** A sum of intervals, so that a pause of this process does not count. */
-  private Duration unansweredTime = Duration.ZERO;
+  private TakeoverPolicy policy = new TakeoverPolicy();
 
   FallbackDatabase(
       NodeContext context,
@@ -86,7 +83,7 @@ final class FallbackDatabase implements ManagedDatabase, ConnectionHandler {
 
   @Override
   public void start() {
-    context.scheduleRepeating(PROBE_INTERVAL.toNanos(), this::probePrimaryOrigin);
+    context.scheduleRepeating(TakeoverPolicy.PROBE_INTERVAL.toNanos(), this::probePrimaryOrigin);
   }
 
   @Override
@@ -106,8 +103,9 @@ final class FallbackDatabase implements ManagedDatabase, ConnectionHandler {
       return;
     }
     // A server that is down is left to its own origin.
-    unansweredTime = Duration.ZERO;
-    if (isActive) {
+    policy.recordReply();
+    if (isActive && (policy.canStepDown() || !(message instanceof ControlMessage.ProbeReply))) {
+      policy.recordStepDown();
       LOGGER.info("Stepping down, because node_id={} answers", primaryId);
       replaceDatabase(primaryId);
     }
@@ -221,15 +219,14 @@ final class FallbackDatabase implements ManagedDatabase, ConnectionHandler {
         link.close();
       }
       link = new PeerLink(context, originsByNodeId.apply(primaryId), this);
-      unansweredTime = Duration.ZERO;
+      policy = new TakeoverPolicy();
       replaceDatabase(primaryId);
       stateListener.run();
     }
     if (link.isWritable()) {
       link.send(new ControlMessage.ProbeRequest(++lastCallId));
     }
-    unansweredTime = unansweredTime.plus(PROBE_INTERVAL);
-    if (unansweredTime.compareTo(TAKEOVER_DELAY) > 0) {
+    if (policy.recordProbe()) {
       takeOver();
     }
   }
@@ -238,6 +235,7 @@ final class FallbackDatabase implements ManagedDatabase, ConnectionHandler {
     if (!isActive && link != null) {
       LOGGER.info("Taking over, because node_id={} answers no probe", link.getMember().id());
       isActive = true;
+      policy.recordTakeover();
       stateListener.run();
       database.setStateListener(() -> stateListener.run());
       database.start();
