@@ -17,7 +17,8 @@ import java.util.Map;
 
 /**
  * Sends each tick's segments to this node's subscribers. A subscriber is a cursor into the recent
- * ticks, so a slow one costs no memory and delays no other. It misses entries, but no fence.
+ * ticks, so a slow one costs no memory and delays no other. It misses entries, but no fence unless
+ * the missed ones exceed a frame.
  */
 final class FeedSubscriptions {
 
@@ -26,6 +27,10 @@ final class FeedSubscriptions {
   // A client's frame can occupy the link for over a millisecond, so replies to reads go in between.
   private static final long CLIENT_FRAME_INTERVAL_NANOS = Duration.ofMillis(3).toNanos();
   private static final int MAX_FRAME_INTERVAL_COUNT = 8;
+
+  // Segments may be lost. The replays that a node receives become part of its own ticks, so their
+  // sum has no other bound.
+  private static final long MAX_FRAME_BYTES = 8 << 20;
 
   private static final class Subscriber {
     Subscribe request;
@@ -145,7 +150,29 @@ final class FeedSubscriptions {
     for (Segment segment : currentTick) {
       segments.add(selectEntries(segment, subscriber.request.demand()));
     }
-    return new Frame(subscriber.request.historyId(), segments);
+    return new Frame(subscriber.request.historyId(), selectLatestSegments(segments));
+  }
+
+  private static List<Segment> selectLatestSegments(List<Segment> segments) {
+    long byteCount = 0;
+    for (int index = segments.size() - 1; index >= 0; index--) {
+      byteCount += estimateBytes(segments.get(index));
+      if (byteCount > MAX_FRAME_BYTES) {
+        return segments.subList(index + 1, segments.size());
+      }
+    }
+    return segments;
+  }
+
+  private static long estimateBytes(Segment segment) {
+    long byteCount = (long) Long.BYTES * segment.fences().length;
+    for (FeedMessage.Range range : segment.ranges()) {
+      byteCount += 3 * Long.BYTES + range.slots().length;
+    }
+    for (FeedMessage.HotEntry entry : segment.entries()) {
+      byteCount += entry.computeCostBytes();
+    }
+    return byteCount;
   }
 
   private Segment selectEntries(Segment segment, Demand demand) {

@@ -83,6 +83,22 @@ class FeedSubscriptionsTest {
     assertThat(healthy.segments).hasSameSizeAs(slow.segments);
   }
 
+  @Test
+  void sendsOnlyTheLatestSegmentsIfAllExceedAFrame() {
+    healthy.segments.clear();
+    for (int index = 0; index < 32; index++) {
+      var fences = new long[1 << 17];
+      fences[1] = index;
+      subscriptions.addSegment(new Segment(List.of(), fences, List.of()));
+    }
+
+    subscriptions.sendFrames();
+    network.runFor(Duration.ofSeconds(1));
+
+    assertThat(healthy.segments.stream().map(segment -> segment.fences()[1]))
+        .isEqualTo(LongStream.range(24, 32).boxed().toList());
+  }
+
   /** Asserts that the healthy subscriber gets each segment, with its value, within its tick. */
   private void runTicks(int count) {
     for (int index = 0; index < count; index++) {
