@@ -11,9 +11,10 @@ import java.util.regex.Pattern;
 /** The kernel's byte counters of this machine's TCP connections, from {@code ss}. */
 public final class TcpSockets {
   private static final String PROGRAM = "ss";
+
+  // Anchored and possessive, because backtracking in the padding costs a millisecond per socket.
   private static final Pattern SOCKET =
-      Pattern.compile("(\\S+) +(\\S+):(\\d+) +users:.*?pid=(\\d+)");
-  private static final Pattern BYTE_COUNTER = Pattern.compile(" bytes_(?:acked|received):(\\d+)");
+      Pattern.compile("\\d++ ++\\d++ ++(\\S++) ++(\\S+):(\\d++) ++users:.*?pid=(\\d++)");
 
   /**
    * One end of a connection.
@@ -47,7 +48,7 @@ public final class TcpSockets {
 
   private static Optional<Socket> parseLine(String line) {
     Matcher socket = SOCKET.matcher(line);
-    if (!socket.find()) {
+    if (!socket.lookingAt()) {
       return Optional.empty();
     }
     // An address can name its interface after a percent sign.
@@ -57,10 +58,17 @@ public final class TcpSockets {
             Long.parseLong(socket.group(4)),
             socket.group(1),
             new InetSocketAddress(peer, Integer.parseInt(socket.group(3))),
-            BYTE_COUNTER
-                .matcher(line)
-                .results()
-                .mapToLong(counter -> Long.parseLong(counter.group(1)))
-                .sum()));
+            parseCounter(line, " bytes_acked:") + parseCounter(line, " bytes_received:")));
+  }
+
+  /** Returns 0 if {@code line} lacks {@code label}. */
+  private static long parseCounter(String line, String label) {
+    int labelIndex = line.indexOf(label);
+    if (labelIndex < 0) {
+      return 0;
+    }
+    int startIndex = labelIndex + label.length();
+    int endIndex = line.indexOf(' ', startIndex);
+    return Long.parseLong(line, startIndex, endIndex < 0 ? line.length() : endIndex, 10);
   }
 }

@@ -60,8 +60,10 @@ public record RunPlan(RunOptions options, long tableBytes, MemoryBudget memory) 
         .primaryReadsPerS(toCapacity(workload.topology().primaryReadsPerSecond()))
         .replicaReadsPerS(toCapacity(workload.topology().replicaReadsPerSecond()))
         .cacheMemory(new ByteSize(Math.max(1, memory.serverBytes())))
-        .storeHeap(ByteSize.ofMebibytes(estimateStoreHeapBytes(workload) >> 20))
         .faultInjection(true);
+    if (options.database() == DatabaseKind.BUILTIN) {
+      settings.storeHeap(ByteSize.ofMebibytes(estimateStoreHeapBytes(workload) >> 20));
+    }
     ClusterConfig.Builder result = settings;
     for (var setting : options.clusterSettings().entrySet()) {
       result = applySetting(result, setting.getKey(), setting.getValue());

@@ -46,7 +46,7 @@ public final class MachineServers implements DatabaseServers {
   private final Deployment deployment;
   private final Map<String, LocalServer> serversByNodeId = new ConcurrentHashMap<>();
 
-  /** Starts the servers of those {@code nodeIds} that have one, and waits for the primary. */
+  /** Starts the servers of those {@code nodeIds} that have one, and waits for all servers. */
   public MachineServers(
       Workload workload, Deployment deployment, List<String> nodeIds, boolean installed) {
     this.deployment = deployment;
@@ -60,18 +60,25 @@ public final class MachineServers implements DatabaseServers {
       if (nodeIds.contains(originIds.getFirst())) {
         startPrimary(workload, originIds, installed);
       }
-      waitForPrimary();
-      for (String nodeId : originIds.subList(1, originIds.size())) {
+      waitForServer(originIds.getFirst());
+      List<String> standbyIds = originIds.subList(1, originIds.size());
+      for (String nodeId : standbyIds) {
         if (nodeIds.contains(nodeId)) {
+          String sourceId = selectSource(workload, originIds, nodeId);
+          waitForServer(sourceId);
           startServer(
               nodeId,
               LocalServer.createStandby(
                   OwnedProcesses::start,
-                  findAddress(deployment, originIds.getFirst()),
+                  findAddress(deployment, sourceId),
                   findAddress(deployment, nodeId).getPort(),
                   deployment.secrets().readSecret(PASSWORD_SECRET),
                   "standby_" + originIds.indexOf(nodeId)));
         }
+      }
+      // The copies of a large table outlast the timeouts of the nodes' start and of the barrier.
+      for (String nodeId : standbyIds) {
+        waitForServer(nodeId);
       }
     } catch (IOException | SQLException e) {
       close();
@@ -146,6 +153,18 @@ public final class MachineServers implements DatabaseServers {
         deployment.config().getMember(originId).host(), uri.getPort());
   }
 
+  /**
+   * Returns the server that a standby follows: its zone's first standby, or else the primary. The
+   * WAL then enters each zone once, and the primary's link carries one copy per zone.
+   */
+  private static String selectSource(Workload workload, List<String> originIds, String standbyId) {
+    int zoneCount = workload.topology().zoneCount();
+    int standbyIndex = originIds.indexOf(standbyId) - 1;
+    return zoneCount == 1 || standbyIndex < zoneCount
+        ? originIds.getFirst()
+        : originIds.get(1 + standbyIndex % zoneCount);
+  }
+
   private void startPrimary(Workload workload, List<String> originIds, boolean installed)
       throws IOException, SQLException {
     ServerSizes sizes =
@@ -202,15 +221,16 @@ public final class MachineServers implements DatabaseServers {
     Files.setOwner(destination, Files.getOwner(destination.resolveSibling("")));
   }
 
-  private void waitForPrimary() throws SQLException {
-    var url = new JdbcUrl(SqlWriter.readPrimaryUrl(deployment.secrets()));
+  /** Waits until the server of {@code originId} answers, and has the loaded tables. */
+  private void waitForServer(String originId) throws SQLException {
+    var url = new JdbcUrl(PostgresConfig.readUrl(deployment.secrets(), originId));
     long deadlineNanos = System.nanoTime() + LOAD_TIMEOUT.toNanos();
     while (true) {
       try (Connection connection = url.openConnection(Duration.ofSeconds(10))) {
         if (!Sql.queryRows(connection, "SELECT id FROM barrier WHERE id = 'loaded'").isEmpty()) {
           return;
         }
-        throw new SQLException("the primary has not loaded its tables");
+        throw new SQLException("the server of node_id=" + originId + " has not loaded its tables");
       } catch (SQLException e) {
         if (System.nanoTime() - deadlineNanos > 0) {
           throw e;
