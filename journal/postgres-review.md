@@ -37,3 +37,5 @@ An origin whose polls of its own server fail, while its rounds succeed, still mi
 | Compare each write's WAL position with the standby's | The write id precedes the commit record, whose position SQL cannot read. |
 
 So during a stall a new write is either withheld, which stops reads, or handed out without proof. The explicit error after both a stall and a failover stays.
+
+One way remains untried. A write id is now a WAL position, so the successor could verify a copy of the lost batches: each of their writes must be in its outbox, with an id before the timeline's switch. Only the old primary's origin has that copy, and it is often lost with its server. The successor also cannot wait for it, so a lineage would have to grow after its history has begun, which no client or cache node allows.
