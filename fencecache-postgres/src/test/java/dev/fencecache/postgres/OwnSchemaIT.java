@@ -165,6 +165,17 @@ class OwnSchemaIT extends ViewFixture {
   }
 
   @Test
+  void recordsOnlyFirstRowOfTransactionBesideForeignObject() throws SQLException {
+    runSql("CREATE RULE discard AS ON INSERT TO fencecache.listing_change DO INSTEAD NOTHING");
+
+    Connection writer = beginTransaction("UPDATE product SET title = 'Chair'");
+
+    String query =
+        "SELECT count(*) FROM fencecache.outbox WHERE transaction_id = pg_current_xact_id() AND NOT is_view";
+    assertThat(queryLong(writer, query)).isEqualTo(1);
+  }
+
+  @Test
   void refusesWriteThatNoTableCanRecord() throws SQLException {
     runSql(
         "CREATE RULE discard AS ON INSERT TO fencecache.listing_change DO INSTEAD NOTHING;"

@@ -72,6 +72,8 @@ BEGIN
     IF NOT fencecache.has_bulk_write(prefixes) THEN
       RAISE 'objects=[%] keep fencecache from recording this write; remove them', foreign_objects;
     END IF;
+    -- Otherwise each further row would plan the trigger again.
+    PERFORM set_config('fencecache.has_bulk_write', 'on', true);
   END IF;
   RETURN NULL;
 END $$;
