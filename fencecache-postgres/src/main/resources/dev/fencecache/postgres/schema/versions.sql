@@ -62,24 +62,15 @@ END $$;
 
 -- Returns, in order, the version that each key of one table will have once the calling transaction,
 -- which has written it at READ COMMITTED, commits. There is no row between a crash or promotion and
--- the new history's start.
+-- the new history's start. It is inlined, so a caller that prepares it should turn enable_seqscan off.
 CREATE OR REPLACE FUNCTION fencecache.find_write_version(VARIADIC written_keys text[])
-RETURNS TABLE (history_id bigint, version bigint) LANGUAGE plpgsql STABLE
-SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off
-SET plan_cache_mode = force_generic_plan AS $$
-DECLARE
-  t record;
-BEGIN
-  SELECT (TABLE fencecache.crash_marker LIMIT 1) AS history_id, version_offset, fork_numbers, fork_offsets INTO t
-    FROM fencecache.cached_table WHERE starts_with(written_keys[1], key_prefix);
-  IF t.history_id IS NOT NULL THEN
-    RETURN QUERY
-      SELECT t.history_id,
-             (SELECT fencecache.compute_version(t.version_offset, t.fork_numbers, t.fork_offsets, write_number)
-                     + write_count FROM fencecache.summarize_writes(written_key))
-        FROM unnest(written_keys) written_key;
-  END IF;
-END $$;
+RETURNS TABLE (history_id bigint, version bigint) LANGUAGE sql STABLE AS $$
+  SELECT t.history_id,
+         (SELECT fencecache.compute_version(t.version_offset, t.fork_numbers, t.fork_offsets, write_number)
+                 + write_count FROM fencecache.summarize_writes(written_key))
+    FROM (SELECT * FROM fencecache.crash_marker, fencecache.cached_table
+           WHERE starts_with(written_keys[1], key_prefix) LIMIT 1) t, unnest(written_keys) written_key
+$$;
 
 CREATE OR REPLACE FUNCTION fencecache.get_clock_version() RETURNS bigint LANGUAGE sql AS $$
   SELECT (extract(epoch FROM clock_timestamp() - '2025-01-01Z') * 1e6)::bigint

@@ -3,6 +3,7 @@ package dev.fencecache.workload.postgres;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.Secrets;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
+import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.workload.format.Fault;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.generator.ResultHandler;
@@ -29,6 +30,12 @@ public final class SqlWriter implements TransactionWriter {
   /** Stands for the address that a failover manager moves to the new primary. */
   private static final String URL_SECRET = "sql-writer.url";
 
+  /**
+   * Concurrent commits share a flush, each of which wakes three processes per standby. The control
+   * has the same setting (journal/main-job-profile.md).
+   */
+  private static final String GROUP_COMMIT_SQL = "SET commit_delay = 1000; SET commit_siblings = 2";
+
   private final WorkloadSchema schema;
   private final Supplier<String> urlSource;
   private final Duration timeout;
@@ -36,8 +43,7 @@ public final class SqlWriter implements TransactionWriter {
 
   // Most recently used first, as in the usual pools, so that few backends do most of the work.
   private final Deque<Session> idleSessions = new ConcurrentLinkedDeque<>();
-  // The first writes open every connection, so that no later burst waits for one.
-  private final AtomicInteger unopenedCount;
+  private final AtomicInteger openedCount = new AtomicInteger();
 
   // Rises when a connection is lost. The others are then opened anew, or each would fail one write.
   private final AtomicInteger generation = new AtomicInteger();
@@ -53,12 +59,17 @@ public final class SqlWriter implements TransactionWriter {
             ? () -> readPrimaryUrl(deployment.secrets())
             : () -> firstUrl;
     timeout = workload.getTimeout();
-    unopenedCount = new AtomicInteger(countClientConnections(workload));
     scheduler =
         new RowScheduler(
             Executors.newFixedThreadPool(
                 countClientConnections(workload),
                 Thread.ofPlatform().daemon().name("sql-writer-", 1).factory()));
+    if (workload.listStreams().stream().anyMatch(stream -> stream.writes() != null)) {
+      Thread.ofPlatform()
+          .daemon()
+          .name("sql-writer-0")
+          .start(() -> openIdleSessions(countClientConnections(workload)));
+    }
   }
 
   /** Returns the number of connections that the writers of all clients open. */
@@ -101,7 +112,7 @@ public final class SqlWriter implements TransactionWriter {
   }
 
   private List<LogRecord.Row> runInSession(Request.Commit commit) throws SQLException {
-    Session session = openSession();
+    Session session = acquireSession();
     try {
       List<LogRecord.Row> rows = schema.commitRows(session.connection, commit);
       idleSessions.push(session);
@@ -116,14 +127,25 @@ public final class SqlWriter implements TransactionWriter {
     }
   }
 
+  /**
+   * Fills the pool one connection at a time, as the usual pools do at their start. Concurrent
+   * logins of a new JVM cost several cores.
+   */
+  private void openIdleSessions(int sessionCount) {
+    try {
+      while (openedCount.get() < sessionCount) {
+        idleSessions.addLast(openSession(urlSource.get(), generation.get()));
+      }
+    } catch (SQLException e) {
+      // The writes open the other connections, and report their failures.
+    }
+  }
+
   /** Takes an idle session, which it replaces if it is outdated. */
-  private Session openSession() throws SQLException {
+  private Session acquireSession() throws SQLException {
     String url = urlSource.get();
     int currentGeneration = generation.get();
-    Session session =
-        unopenedCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0
-            ? null
-            : idleSessions.poll();
+    Session session = idleSessions.poll();
     if (session != null) {
       if (session.url.equals(url) && session.generation == currentGeneration) {
         return session;
@@ -131,7 +153,19 @@ public final class SqlWriter implements TransactionWriter {
 
       session.connection.close();
     }
-    return new Session(
-        url, currentGeneration, new JdbcUrl(url).openConnection(timeout.plusSeconds(1)));
+    return openSession(url, currentGeneration);
+  }
+
+  private Session openSession(String url, int sessionGeneration) throws SQLException {
+    openedCount.incrementAndGet();
+    Connection connection = new JdbcUrl(url).openConnection(timeout.plusSeconds(1));
+    try {
+      Sql.runStatements(connection, GROUP_COMMIT_SQL);
+      schema.prepareSession(connection);
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
+    return new Session(url, sessionGeneration, connection);
   }
 }

@@ -20,6 +20,9 @@ interface WorkloadSchema {
   /** Creates and loads the tables, and then installs them, as a user would existing ones. */
   void createTables(Connection connection, Table rows) throws SQLException;
 
+  /** Sets up a writer's new connection. */
+  default void prepareSession(Connection connection) throws SQLException {}
+
   /**
    * Runs {@code commit} as one transaction on a connection in auto-commit mode, and returns its
    * receipt. After a failure the transaction can still be open.

@@ -125,6 +125,16 @@ final class WorkloadTable implements WorkloadSchema {
     Sql.runStatements(connection, "VACUUM ANALYZE item");
   }
 
+  /** The version query is planned once, while its tables are still empty. */
+  @Override
+  public void prepareSession(Connection connection) throws SQLException {
+    Sql.runStatements(
+        connection,
+        """
+        SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off;
+        SET enable_bitmapscan = off; SET enable_material = off; SET jit = off""");
+  }
+
   /**
    * One upsert locks every row in id order, so these writers cannot deadlock. It includes the rows
    * to delete, because the checker needs a version for each delete, and deleting an absent row is
@@ -135,7 +145,6 @@ final class WorkloadTable implements WorkloadSchema {
       throws SQLException {
     List<RowWrite> writes =
         commit.rows().stream().sorted(Comparator.comparingInt(RowWrite::id)).toList();
-    // PostgreSQL would plan a statement with arrays of one element again at each execution.
     boolean singleRow = writes.size() == 1;
     var statements = new StringBuilder("BEGIN;").append(singleRow ? rowUpsert : arrayUpsert);
     var parameters = new ArrayList<Object>();
