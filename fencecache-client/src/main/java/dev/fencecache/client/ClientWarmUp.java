@@ -24,6 +24,10 @@ import java.util.concurrent.TimeoutException;
 final class ClientWarmUp {
   // At most 3,000 remote reads a second, which is about the load of a small application.
   private static final int REMOTE_READS_PER_ROUND = 3;
+
+  /** They cost the cluster nothing, and the JVM optimizes a method only after 15,000 calls. */
+  private static final int NEAR_READS_PER_ROUND = 32;
+
   private static final long ROUND_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
 
   /** More misses than this show a cluster with a fault, which needs no further load. */
@@ -74,7 +78,12 @@ final class ClientWarmUp {
     for (Future<?> read : reads) {
       awaitResult(read);
     }
-    awaitResult(session.getAsync(batch.get(0)));
+    boolean wasNearHit = true;
+    for (int count = 0; wasNearHit && count < NEAR_READS_PER_ROUND; count++) {
+      Future<?> read = session.getAsync(batch.get(count % batch.size()));
+      wasNearHit = read.isDone();
+      awaitResult(read);
+    }
     awaitResult(session.getAllBinaryAsync(batch, ReadOptions.defaults()));
   }
 

@@ -41,16 +41,18 @@ public final class HotKeyQuery extends DeadlineQueue.Entry {
   }
 
   public void start(Router router, long historyId, RandomGenerator random) {
-    var slotsByOwner = new LinkedHashMap<Peer, BitSet>();
+    var slotsByNode = new LinkedHashMap<Peer, BitSet>();
     for (int slot = random.nextInt(SLOT_STRIDE); slot < Key.SLOT_COUNT; slot += SLOT_STRIDE) {
       Peer[] nodes = router.getPreferenceList(slot);
-      if (nodes.length > 0 && nodes[0].isConnected()) {
-        slotsByOwner.computeIfAbsent(nodes[0], owner -> new BitSet()).set(slot);
+      // The first node is in this client's zone, which can have just started too.
+      int rank = Math.min(slot / SLOT_STRIDE % 2, nodes.length - 1);
+      if (rank >= 0 && nodes[rank].isConnected()) {
+        slotsByNode.computeIfAbsent(nodes[rank], node -> new BitSet()).set(slot);
       }
     }
-    pendingCallCount = slotsByOwner.size();
-    slotsByOwner.forEach(
-        (owner, slots) -> owner.sendBackgroundCall(new PageCall(owner, historyId, slots)));
+    pendingCallCount = slotsByNode.size();
+    slotsByNode.forEach(
+        (node, slots) -> node.sendBackgroundCall(new PageCall(node, historyId, slots)));
     if (pendingCallCount == 0) {
       onDeadline();
     }
@@ -70,8 +72,8 @@ public final class HotKeyQuery extends DeadlineQueue.Entry {
     private final long historyId;
     private final SlotSet slots;
 
-    PageCall(Peer owner, long historyId, BitSet slots) {
-      super(owner);
+    PageCall(Peer node, long historyId, BitSet slots) {
+      super(node);
       this.historyId = historyId;
       this.slots = SlotSet.fromBitmap(slots.toByteArray());
     }
