@@ -19,6 +19,8 @@ final class TaskDeadline {
 
   static {
     TIMERS.setRemoveOnCancelPolicy(true);
+    // A timer that becomes the earliest wakes the thread, which would happen for nearly every task.
+    var _ = TIMERS.scheduleWithFixedDelay(() -> {}, 1, 1, TimeUnit.SECONDS);
   }
 
   private final Future<?> timer;
