@@ -151,6 +151,25 @@ class ZoneTest {
     assertThat(scenario.getDatabaseReadCount()).isEqualTo(initialReadCount);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void refillsAnOwnerFromEachOtherZone(int readerRank) {
+    Scenario scenario = startScenario(3);
+    scenario.commitWithoutClient(KEY, "value");
+    scenario.runMillis(500);
+    Placement placement = Placement.of(scenario.cluster.getMembership());
+    String ownerId = placement.getOwner(KEY.getSlot()).id();
+    scenario.readRepeatedly(
+        findSession(scenario, placement.getNode(KEY.getSlot(), readerRank).id()), 1);
+    long initialReadCount = scenario.getDatabaseReadCount();
+
+    scenario.faults.crashProcesses(List.of(ownerId)).run();
+    scenario.runMillis(WARM_UP_MILLIS);
+
+    assertThat(scenario.readValue(findSession(scenario, ownerId))).isEqualTo("value");
+    assertThat(scenario.getDatabaseReadCount()).isEqualTo(initialReadCount);
+  }
+
   @Test
   void refusesReadsOnlyInAZoneThatIsCutOff() {
     Scenario scenario = startScenario(3);

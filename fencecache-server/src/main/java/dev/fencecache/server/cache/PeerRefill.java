@@ -177,6 +177,7 @@ final class PeerRefill {
     private final Content content;
     private final Placement placement;
     private int nextRank;
+    private boolean hasCopied;
 
     SlotCopy(int slot, Content content, Placement placement) {
       this.slot = slot;
@@ -186,8 +187,11 @@ final class PeerRefill {
 
     void tryNextSource() {
       // This node has one of the ranks.
-      while (nextRank < Math.min(placement.getRankCount(), MAX_SOURCE_COUNT + 1)
-          && shouldContinueRefill()) {
+      int rankCount =
+          hasCopied
+              ? placement.getCopyCount()
+              : Math.min(placement.getRankCount(), MAX_SOURCE_COUNT + 1);
+      while (nextRank < rankCount && shouldContinueRefill()) {
         Member source = placement.getNode(slot, nextRank++);
         if (!source.id().equals(context.getNodeId()) && !skippedSources.contains(source)) {
           callSource(
@@ -196,7 +200,7 @@ final class PeerRefill {
           return;
         }
       }
-      finishCopy("no_source");
+      finishCopy(hasCopied ? "copied" : "no_source");
     }
 
     private void callSource(Member source, LongFunction<Message> requestFactory) {
@@ -228,6 +232,10 @@ final class PeerRefill {
             source,
             callId ->
                 new CacheMessage.SlotEntriesRequest(callId, state.getHistoryId(), slot, cursor));
+      } else if (content == Content.ENTRIES && placement.isZoned() && trackedSlots.contains(slot)) {
+        // Each zone's copy has only the rows that its zone has read.
+        hasCopied = true;
+        tryNextSource();
       } else {
         finishCopy("copied");
       }
