@@ -86,7 +86,10 @@ public final class JvmOptions {
         options.add("-XX:-ZUncommit");
       }
       case GATEWAY -> {}
-      case RELAY -> options.add("-Xmx1g");
+      case RELAY -> {
+        options.addAll(FAST_COMPILATION_OPTIONS);
+        options.addAll(List.of("-XX:CompileThresholdScaling=1", "-Xmx1g"));
+      }
       case CACHE -> {
         options.addAll(
             List.of(
