@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.cluster.Placement;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.simulator.cluster.ClusterPlan;
 import dev.fencecache.simulator.cluster.DatabaseKind;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,12 +52,50 @@ class RefreshTest {
 
   @Test
   void stopsRefreshingRowWithoutReaders() {
-    for (int index = 0; index < 5; index++) {
+    for (int index = 0; index < 40; index++) {
       writeRow("v" + index);
     }
+    long refreshCount = scenario.getCount("cache refreshes_total outcome read");
+    writeRow("last");
 
-    assertThat(scenario.getCount("cache refreshes_total outcome read")).isEqualTo(1);
-    assertThat(scenario.readValue(scenario.reader)).isEqualTo("v4");
+    assertThat(scenario.getCount("cache refreshes_total outcome read"))
+        .as("refreshes without a reader")
+        .isPositive()
+        .isEqualTo(refreshCount);
+    assertThat(scenario.readValue(scenario.reader)).isEqualTo("last");
+  }
+
+  @Test
+  void refreshesUnreadRowsFourTimesOnAverage() {
+    List<Key> keys = IntStream.range(0, 200).mapToObj(index -> Key.of("row:" + index)).toList();
+    scenario.generateReads(keys.size(), 1, keys.iterator()::next);
+
+    for (int index = 0; index < 40; index++) {
+      keys.forEach(key -> scenario.commitWithoutClient(key, "value"));
+      scenario.runMillis(700);
+    }
+
+    assertThat(scenario.getCount("cache refreshes_total outcome read")).isBetween(600L, 1000L);
+  }
+
+  @Test
+  void refreshesAtTheNextRankWhileTheOwnerIsOut() {
+    var withFeed =
+        new Scenario(
+            ClusterPlan.createDefault(DatabaseKind.BATCHED, 4, 30_000)
+                .withCache(PLAN.cache().withRefreshes(true)));
+    withFeed.runMillis(3000);
+    withFeed.cluster.killProcess(
+        Placement.of(withFeed.cluster.getMembership()).getOwner(KEY.getSlot()).id());
+    withFeed.generateReads(3000, 3, () -> Key.of("hot"));
+    withFeed.readValue(withFeed.reader);
+
+    withFeed.commitWithoutClient(KEY, "new");
+    withFeed.generateReads(3000, 1, () -> Key.of("hot"));
+
+    long databaseReadCount = withFeed.getDatabaseReadCount();
+    assertThat(withFeed.readValue(withFeed.loader)).isEqualTo("new");
+    assertThat(withFeed.getDatabaseReadCount()).isEqualTo(databaseReadCount);
   }
 
   @Test

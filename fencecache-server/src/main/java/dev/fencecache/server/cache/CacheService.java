@@ -71,8 +71,7 @@ final class CacheService {
     largeKeys = new LargeKeySampler(state);
     clientReads = new HotKeySampler(context);
     feed = new FeedService(context, state, clientReads::recordReads);
-    refresher =
-        new RowRefresher(context, state, repairer.getLocator(), feed::isHot, this::handleRefresh);
+    refresher = new RowRefresher(context, state, repairer.getLocator(), feed, this::handleRefresh);
     if (settings.refreshesRows()) {
       state.setWriteListener(refresher::recordWrite);
     }
@@ -301,11 +300,11 @@ final class CacheService {
     }
   }
 
-  /** A row that nobody reads before its next write is not refreshed again. */
+  /** A row that is marked, and that nobody reads before its next write, is not refreshed again. */
   private void handleRefresh(Key key, SignedAnswer answer) {
     boolean requested = leases.hasMiss(key) || state.getEntryBytes(key) > 0 || feed.isHot(key);
     handleFill(key, CacheMessage.NO_LEASE, answer);
-    if (!requested) {
+    if (!requested && refresher.drawLastRefresh()) {
       state.markUnread(key);
     }
   }

@@ -17,20 +17,20 @@ import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Timer;
+import dev.fencecache.server.cache.feed.FeedService;
 import dev.fencecache.server.stream.OneWayLinks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the new values of this node's written rows before a reader misses them, because SQL writers
- * send none. A row in such a batch costs the database a small part of what a miss does. Only rows
- * with readers are read, with spare capacity, and each result is an ordinary fill. Confined to the
- * event loop.
+ * Reads the new values of written rows before a reader misses them, because SQL writers send none.
+ * It covers the slots that this node owns, or reports to the feed while their owner is out. A row
+ * in such a batch costs the database a small part of what a miss does. Only rows with readers are
+ * read, with spare capacity, and each result is an ordinary fill. Confined to the event loop.
  */
 final class RowRefresher {
   // Shorter than a tick of the feed, so that a hot key's value follows its fence in time.
@@ -40,10 +40,13 @@ final class RowRefresher {
   private static final int MAX_PENDING_KEY_COUNT = 4096;
   private static final int MAX_ENTRY_BYTES = 32 * 1024;
 
+  /** This many refreshes cost as much as one miss (journal/main-job-profile.md). */
+  private static final int MEAN_UNREAD_REFRESH_COUNT = 4;
+
   private final NodeContext context;
   private final CacheState state;
   private final PrimaryLocator locator;
-  private final Predicate<Key> isHot;
+  private final FeedService feed;
   private final BiConsumer<Key, SignedAnswer> fillHandler;
   private final RefreshSources sources;
   private final PeerCaller caller;
@@ -60,12 +63,12 @@ final class RowRefresher {
       NodeContext context,
       CacheState state,
       PrimaryLocator locator,
-      Predicate<Key> isHot,
+      FeedService feed,
       BiConsumer<Key, SignedAnswer> fillHandler) {
     this.context = context;
     this.state = state;
     this.locator = locator;
-    this.isHot = isHot;
+    this.feed = feed;
     this.fillHandler = fillHandler;
     sources = new RefreshSources(context, locator);
     caller = new PeerCaller(context);
@@ -85,10 +88,15 @@ final class RowRefresher {
   /** Precedes the invalidation of {@code record}. */
   void recordWrite(OutboxRecord record) {
     Key key = record.key();
-    if (ownedSlots.contains(key.getSlot())
-        && (state.hasReaders(key, MAX_ENTRY_BYTES) || isHot.test(key))) {
+    if ((ownedSlots.contains(key.getSlot()) || feed.isReported(key.getSlot()))
+        && (state.hasReaders(key, MAX_ENTRY_BYTES) || feed.isHot(key))) {
       enqueueKey(key);
     }
+  }
+
+  /** Returns whether the refresh of a row that has had no reader since is its last. */
+  boolean drawLastRefresh() {
+    return context.getRandom().nextInt(MEAN_UNREAD_REFRESH_COUNT) == 0;
   }
 
   void close() {

@@ -93,6 +93,11 @@ public final class FeedService {
     return feed != null && feed.isHot(key);
   }
 
+  /** Returns whether this node reports the slot, as its owner or while no better rank does. */
+  public boolean isReported(int slot) {
+    return feed != null && feed.isReported(slot);
+  }
+
   public void removeConnection(Connection connection) {
     if (feed != null) {
       feed.removeSubscriber(connection);

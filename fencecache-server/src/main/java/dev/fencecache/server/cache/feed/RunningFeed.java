@@ -96,6 +96,10 @@ final class RunningFeed {
     return hotSet.isHot(key);
   }
 
+  boolean isReported(int slot) {
+    return reporter.isReported(slot);
+  }
+
   boolean isPushed(long keyHash) {
     return hotSet.isPushed(keyHash);
   }
