@@ -180,6 +180,11 @@ final class FallbackDatabase implements ManagedDatabase, ConnectionHandler {
   }
 
   @Override
+  public void readInBackground(List<Key> keys, Callback<List<@Nullable Answer>> callback) {
+    database.readInBackground(keys, callback);
+  }
+
+  @Override
   public void readOutbox(LogPosition after, int maxRecordCount, Callback<OutboxBatch> callback) {
     database.readOutbox(after, maxRecordCount, callback);
   }

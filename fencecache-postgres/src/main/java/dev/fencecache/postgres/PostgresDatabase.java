@@ -60,9 +60,10 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private static final Duration IDLE_ROUND_INTERVAL = Duration.ofMillis(100);
 
   /**
-   * A standby is polled as rarely once it has had no new batch and no waiting read for this long.
+   * A standby's answers show its position, so it is polled as rarely. A read that waits for a later
+   * position ends that until the position changes, for at most this long.
    */
-  private static final Duration STANDBY_IDLE_TIME = Duration.ofSeconds(1);
+  private static final Duration MAX_FAST_POLL_TIME = Duration.ofMillis(25);
 
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
@@ -102,9 +103,10 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private LogPosition head = new LogPosition(LogPosition.NO_HISTORY, 0);
   private List<Timer> timers = List.of();
   private long pollStartNanos;
-  private long standbyActiveAtNanos;
+  private long fastPollEndNanos;
   private long standbyCount;
   private boolean isPolling;
+  private boolean hasHeadOvertakenPoll;
   private boolean isWritingWal;
   private boolean hasLoggedReplayWait;
 
@@ -125,6 +127,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     this.monitor = monitor;
     this.reporter = reporter;
     instance = settings.getInstance(instanceId);
+    fastPollEndNanos = context.getClock().readNanos();
     observations = monitor.getObservations();
     machine =
         new FailoverMachine(
@@ -188,7 +191,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
 
   @Override
   public void refreshState() {
-    standbyActiveAtNanos = context.getClock().readNanos();
+    fastPollEndNanos = context.getClock().readNanos() + MAX_FAST_POLL_TIME.toNanos();
     pollInstance();
   }
 
@@ -241,21 +244,13 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   }
 
   @Override
-  public void read(List<Key> keys, Callback<List<@Nullable Answer>> untimed) {
-    Callback<List<@Nullable Answer>> callback = tableMetrics.timeRead(keys, untimed);
-    if (!checkAvailable(callback) || !chargeReads(keys.size(), callback)) {
-      return;
-    }
-    reader.readRows(
-        keys,
-        isPrimary(),
-        isPrimary()
-            ? Callback.of(
-                answers ->
-                    replication.awaitAnswers(
-                        keys, answers, callback::onSuccess, createFailureHandler(callback)),
-                callback::onFailure)
-            : callback);
+  public void read(List<Key> keys, Callback<List<@Nullable Answer>> callback) {
+    readRows(keys, /* isBackground= */ false, callback);
+  }
+
+  @Override
+  public void readInBackground(List<Key> keys, Callback<List<@Nullable Answer>> callback) {
+    readRows(keys, /* isBackground= */ true, callback);
   }
 
   @Override
@@ -281,6 +276,25 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   @Override
   protected boolean checkOutboxAvailable(Callback<?> callback) {
     return checkPrimary(callback);
+  }
+
+  private void readRows(
+      List<Key> keys, boolean isBackground, Callback<List<@Nullable Answer>> untimed) {
+    Callback<List<@Nullable Answer>> callback = tableMetrics.timeRead(keys, untimed);
+    if (!checkAvailable(callback) || !chargeReads(keys.size(), callback)) {
+      return;
+    }
+    Consumer<List<@Nullable Answer>> answerHandler =
+        isPrimary()
+            ? answers ->
+                replication.awaitAnswers(
+                    keys, answers, callback::onSuccess, createFailureHandler(callback))
+            : answers -> {
+              callback.onSuccess(answers);
+              advanceStandbyHead(answers);
+            };
+    reader.readRows(
+        keys, isPrimary(), isBackground, Callback.of(answerHandler, callback::onFailure));
   }
 
   private boolean isPrimary() {
@@ -405,6 +419,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
           sequencer.wasRoundSkipped() ? IDLE_ROUND_INTERVAL : ROUND_INTERVAL);
     } else if (!isPolling && !isStandbyPollEarly()) {
       isPolling = true;
+      hasHeadOvertakenPoll = false;
       pollStartNanos = context.getClock().readNanos();
       executor.submitTask(
           this::fetchStatus,
@@ -419,7 +434,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private boolean isStandbyPollEarly() {
     long nowNanos = context.getClock().readNanos();
     return getState().mode() == Mode.REPLICA
-        && nowNanos - standbyActiveAtNanos > STANDBY_IDLE_TIME.toNanos()
+        && nowNanos - fastPollEndNanos >= 0
         && nowNanos - pollStartNanos < IDLE_ROUND_INTERVAL.toNanos();
   }
 
@@ -457,10 +472,9 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
       delayNextPoll();
     }
     if (state == State.STANDBY) {
-      if (!head.equals(status.head())) {
-        standbyActiveAtNanos = context.getClock().readNanos();
+      if (!hasHeadOvertakenPoll || !precedesHead(status.head())) {
+        setStandbyHead(status.head());
       }
-      head = status.head();
       if (head.historyId() == LogPosition.NO_HISTORY && !hasLoggedReplayWait) {
         hasLoggedReplayWait = true;
         LOGGER.info(
@@ -469,6 +483,29 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
       }
     }
     applyDecision();
+  }
+
+  private boolean precedesHead(LogPosition position) {
+    return position.historyId() == head.historyId() && position.position() < head.position();
+  }
+
+  private void setStandbyHead(LogPosition position) {
+    if (!head.equals(position)) {
+      head = position;
+      fastPollEndNanos = context.getClock().readNanos();
+    }
+  }
+
+  private void advanceStandbyHead(List<@Nullable Answer> answers) {
+    Answer answer = answers.getFirst();
+    if (answer != null
+        && getState().mode() == Mode.REPLICA
+        && answer.historyId() == head.historyId()
+        && answer.validThrough() > head.position()) {
+      hasHeadOvertakenPoll = true;
+      setStandbyHead(new LogPosition(answer.historyId(), answer.validThrough()));
+      publishState(Mode.REPLICA, getState().primaryId());
+    }
   }
 
   private void handleFailure(SQLException exception) {

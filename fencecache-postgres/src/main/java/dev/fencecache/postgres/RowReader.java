@@ -42,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  * which also means that they are durable.
  *
  * <p>Reads share one queue, whose statements time out quickly. The reads of a table or view that is
- * locked or slow then move to a queue of their own, until that is empty.
+ * locked or slow then move to a queue of their own, until that is empty. Background batches have
+ * another queue, because each takes as long as ten misses.
  *
  * <p>The size of a value is unknown until it is read, so each query stops at a byte limit. The
  * reads that it leaves incomplete are deferred: they yield to new reads, and those with the fewest
@@ -51,6 +52,7 @@ import org.jspecify.annotations.Nullable;
 final class RowReader {
   private static final int MAX_KEYS_PER_QUERY = 128;
   private static final int SHARED_QUERY_COUNT = 4;
+  private static final int BACKGROUND_QUERY_COUNT = 3;
 
   /**
    * A query costs as much as about this many further keys. Fewer keys wait for the running queries,
@@ -69,6 +71,7 @@ final class RowReader {
   private record Read(
       List<Key> keys,
       boolean isPrimary,
+      boolean isBackground,
       boolean isRetry,
       Callback<List<@Nullable Answer>> callback) {
     void fail(ErrorCode code, String detail) {
@@ -103,6 +106,7 @@ final class RowReader {
   private final BypassQueue bypassQueue;
   private final CatalogCache catalogCache;
   private final ReadQueue sharedQueue;
+  private final ReadQueue backgroundQueue;
   private final RowQuery isolatedQuery;
   private final RecentRefusals refusals;
   private final Map<String, ReadQueue> isolatedQueuesByPrefix = new HashMap<>();
@@ -121,18 +125,20 @@ final class RowReader {
     this.catalogCache = catalogCache;
     bypassQueue = new BypassQueue(context.getClock(), executor);
     refusals = new RecentRefusals(context.getClock());
-    sharedQueue =
-        new ReadQueue(
-            new RowQuery(catalogCache, Duration.ofMillis(2), Duration.ofSeconds(1)),
-            SHARED_QUERY_COUNT,
-            SHARED_CAPACITY);
+    var sharedQuery = new RowQuery(catalogCache, Duration.ofMillis(2), Duration.ofSeconds(1));
+    sharedQueue = new ReadQueue(sharedQuery, SHARED_QUERY_COUNT, SHARED_CAPACITY);
+    backgroundQueue = new ReadQueue(sharedQuery, BACKGROUND_QUERY_COUNT, SHARED_CAPACITY);
     isolatedQuery =
         new RowQuery(
             catalogCache, Duration.ofSeconds(1), Duration.ofSeconds(10), /* isIsolated= */ true);
   }
 
-  void readRows(List<Key> keys, boolean isPrimary, Callback<List<@Nullable Answer>> callback) {
-    enqueueRead(new Read(keys, isPrimary, false, callback));
+  void readRows(
+      List<Key> keys,
+      boolean isPrimary,
+      boolean isBackground,
+      Callback<List<@Nullable Answer>> callback) {
+    enqueueRead(new Read(keys, isPrimary, isBackground, /* isRetry= */ false, callback));
   }
 
   /** Returns the error of a read that would fail at once, or null. */
@@ -186,8 +192,10 @@ final class RowReader {
         return;
       }
     }
-    if (!sharedQueue.isFull()) {
-      sharedQueue.addRead(read);
+    // A client's background read has one key, and readers can wait on its lease.
+    ReadQueue queue = read.isBackground && read.keys.size() > 1 ? backgroundQueue : sharedQueue;
+    if (!queue.isFull()) {
+      queue.addRead(read);
     } else {
       read.fail(ErrorCode.OVERLOADED, "read_count=" + SHARED_CAPACITY + " reads await PostgreSQL");
     }
@@ -215,7 +223,7 @@ final class RowReader {
   private void handleResults(ReadQueue queue, Read read, List<Result> results) {
     for (Result result : results) {
       if (result instanceof Blocked blocked) {
-        if (queue == sharedQueue) {
+        if (queue == sharedQueue || queue == backgroundQueue) {
           isolateRead(read, blocked.definition());
         } else {
           failBlockedRead(read, blocked);
@@ -223,7 +231,9 @@ final class RowReader {
         return;
       }
     }
-    if (read.isPrimary && results.stream().anyMatch(Behind.class::isInstance)) {
+    if (read.isPrimary
+        && !read.isBackground
+        && results.stream().anyMatch(Behind.class::isInstance)) {
       bypassListings(read, results);
     } else if (read.isPrimary) {
       awaitPositions(read, results);
@@ -308,6 +318,7 @@ final class RowReader {
   private boolean isSettled(Result result) {
     return result instanceof Sequenced
         || result instanceof Refused
+        || result instanceof Behind
         || (result instanceof Unsequenced row
             && sequencer.getLog().findWrite(row.key(), row.writeId()) != null);
   }
@@ -333,8 +344,9 @@ final class RowReader {
           read.fail(refused.code(), refused.detail());
           return;
         }
-        case Blocked _, Behind _ ->
-            throw new IllegalStateException("result=" + result + " was not handled");
+        // The bypass would record writes of the key, which cause the next background read.
+        case Behind _ -> answers.add(null);
+        case Blocked _ -> throw new IllegalStateException("result=" + result + " was not handled");
       }
     }
     read.callback.onSuccess(answers);
@@ -345,7 +357,13 @@ final class RowReader {
       read.fail(ErrorCode.UNAVAILABLE, failureDetail);
     } else {
       context.getMetrics().getCounter("postgres_read_retries_total").add(1);
-      enqueueRead(new Read(read.keys, true, true, read.callback));
+      enqueueRead(
+          new Read(
+              read.keys,
+              /* isPrimary= */ true,
+              read.isBackground,
+              /* isRetry= */ true,
+              read.callback));
     }
   }
 

@@ -285,6 +285,24 @@ class ListingIT extends ListingFixture {
     assertThat(origin.read("listing:7:1:1").version()).isGreaterThan(previous.version());
   }
 
+  /** The writes of a bypass would make the key's cache node read it again. */
+  @Test
+  void runsNoJoinForBackgroundReadWhileBehind() throws SQLException {
+    beginTransaction("SELECT FROM fencecache.listing FOR KEY SHARE");
+    runSql("VACUUM FULL offer");
+    LogPosition start = origin.probe();
+
+    List<Answer> answers =
+        origin
+            .<List<Answer>>startCall(
+                (target, callback) ->
+                    target.readInBackground(List.of(Key.of("listing:7:1:1")), callback))
+            .join();
+
+    assertThat(answers).singleElement().isNull();
+    assertThat(listListingInvalidations(start)).isEmpty();
+  }
+
   @Test
   void keepsUnchangedEntriesInRebuild() throws SQLException {
     insertProducts(100, 2_599, 8);

@@ -38,7 +38,7 @@ public interface Database {
   /** Registers the listener that runs after {@link #getState} changes. Calls can be coalesced. */
   void setStateListener(Runnable listener);
 
-  /** Hints that a read waits for a later position, so that a polled state is polled now. */
+  /** Hints that a read waits for a later position. It applies until the position changes. */
   default void refreshState() {}
 
   /**
@@ -75,6 +75,14 @@ public interface Database {
    * instance cannot answer for the key and the primary must be asked.
    */
   void read(List<Key> keys, Callback<List<@Nullable Answer>> callback);
+
+  /**
+   * Like {@link #read}, for keys that are read ahead of their readers. It delays no other read and
+   * records no write, so even the primary can yield null.
+   */
+  default void readInBackground(List<Key> keys, Callback<List<@Nullable Answer>> callback) {
+    read(keys, callback);
+  }
 
   /** Returns whether the value of every row outside the reserved prefix is a JSON text. */
   default boolean hasJsonValues() {

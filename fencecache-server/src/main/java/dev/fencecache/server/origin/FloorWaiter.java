@@ -62,6 +62,9 @@ final class FloorWaiter {
       waiter.timeout().cancel();
       waiter.onReached().run();
     }
+    if (!waiters.isEmpty()) {
+      database.refreshState();
+    }
   }
 
   void failWaiters(RequestError error) {

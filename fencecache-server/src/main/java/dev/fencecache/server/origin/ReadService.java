@@ -159,9 +159,13 @@ final class ReadService {
         onRefused(BACKLOG_ERROR);
       } else if (!finished) {
         startedInBacklog |= backlog.hasLargeReplyBacklog(connection);
-        database.read(
-            keys,
-            Callback.of(chunk -> completeChunk(chunkIndex, keys.size(), chunk), this::failChunk));
+        Callback<List<@Nullable Answer>> callback =
+            Callback.of(chunk -> completeChunk(chunkIndex, keys.size(), chunk), this::failChunk);
+        if (request.priority() == OriginMessage.ReadPriority.BACKGROUND) {
+          database.readInBackground(keys, callback);
+        } else {
+          database.read(keys, callback);
+        }
       }
     }
 
