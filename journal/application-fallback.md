@@ -1,0 +1,27 @@
+# Reading the database while the cache is down
+
+A Spring application exited at start without the cache, and failed every read during an outage. The Django package could fall back, because its views are declared on models. Spring has only a key.
+
+## Where the SQL comes from
+
+| Option | Why not, or why |
+|---|---|
+| The starter generates it from the stored definition | The generator is 3,000 lines for Java 25, and the starter runs on 17. It would exist twice. |
+| A column of `cached_table` | Reads and triggers pass that row to functions as a whole, so a longer row could slow each miss. This was reasoned, not measured. |
+| **A table `value_query`, which `install` fills, and one function** | The origin's generator writes the SQL, and any language can call `read_values`. |
+
+The function runs with the caller's privileges, so it shows nothing that the application could not select. A listing is computed by its join and not from its entries, because no origin maintains those during the outage.
+
+A key has one spelling, and `product:007` must be absent here too. The function casts the text and prints it again. That test is a statement of its own: in one statement, the handler for a bad key would also have turned a row's data error into "no such row".
+
+A test compares 38 keys of nine views with an origin's bytes, in a session with other settings. The first version spelled the NUL byte with a backslash, which failed every installation under `standard_conforming_strings=off`. An existing test found that.
+
+## Sessions
+
+A value from the primary has no position. The next read of the cache could be older, so the session treats a fallback like a write in SQL, and probes first. Only a user who already has cookies gets the marker. Otherwise an outage would also make every response uncacheable for a CDN.
+
+The read takes its own connection. The caller's transaction can have an old snapshot or uncommitted rows.
+
+## Not waiting for each timeout
+
+After one read has failed, the others go straight to the database until a probe succeeds. Each of them starts a probe if none is running, so there is no timer.
