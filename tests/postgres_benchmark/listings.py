@@ -145,13 +145,17 @@ def observe_load(deployment: Deployment, name: str, action: Callable[[], object]
         except redis.ResponseError:
             return 0
 
+    def time_commit(connection: redis.Redis) -> float:
+        permit = connection.execute_command("DB.PERMIT")
+        return time_call(partial(connection.execute_command, "DB.PUT", "item:1", '{"price":1}', "PERMIT", permit))
+
     def measure_delays(samples: list[float]) -> float:
         return 1000 * sorted(samples)[len(samples) * 99 // 100]
 
     with deployment.database.open_session() as session, contextlib.ExitStack() as stack:
         connections = [stack.enter_context(deployment.cluster.connect_gateway()) for _ in range(2 + READER_COUNT)]
-        timers = [partial(time_call, partial(connections.pop().execute_command, *command))
-                  for command in (["DB.SYNC"], ["DB.PUT", "item:1", '{"price":1}'])]
+        timers = [partial(time_call, partial(connections.pop().execute_command, "DB.SYNC")),
+                  partial(time_commit, connections.pop())]
         idle_samples = sample_during(partial(time.sleep, 0.5), [*timers])
         samples = sample_during(action, [*timers, is_current, *(partial(read_page, reader) for reader in connections)])
     for index, call in enumerate(["probe", "other_commit"]):

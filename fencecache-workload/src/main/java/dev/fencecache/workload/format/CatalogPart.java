@@ -7,6 +7,7 @@ public enum CatalogPart {
   IMAGE,
   SLUG,
   LISTING,
+  DEPARTMENT,
   LABEL,
   SELLER,
   CATEGORY

@@ -6,8 +6,11 @@ import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.Installer;
 import dev.fencecache.postgres.schema.ViewFile;
 import dev.fencecache.server.admin.Json;
+import dev.fencecache.workload.format.CatalogPart;
+import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.log.LogRecord;
 import dev.fencecache.workload.traffic.Catalog;
+import dev.fencecache.workload.traffic.Departments;
 import dev.fencecache.workload.traffic.Request;
 import dev.fencecache.workload.traffic.Table;
 import dev.fencecache.workload.traffic.Values;
@@ -16,6 +19,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,9 +63,12 @@ final class CatalogSchema implements WorkloadSchema {
       """;
 
   private final boolean installed;
+  private final boolean hasDepartments;
 
-  CatalogSchema(boolean installed) {
+  CatalogSchema(Workload workload, boolean installed) {
     this.installed = installed;
+    hasDepartments =
+        workload.listStreams().stream().anyMatch(stream -> stream.part() == CatalogPart.DEPARTMENT);
   }
 
   /** The statements of one index. */
@@ -138,9 +145,23 @@ final class CatalogSchema implements WorkloadSchema {
                 0,
                 "url",
                 formatInitialText(rows, product, Catalog.FIRST_IMAGE)));
+    var views = new ArrayList<>(ViewFile.parseViews(readResource("catalog-views.json")));
+    if (hasDepartments) {
+      var departments = new Departments(rows.getRowCount());
+      Sql.runStatements(connection, new String(readResource("department.sql"), UTF_8));
+      insertRows(
+          connection,
+          "product_department",
+          rows.getRowCount(),
+          product ->
+              Map.of(
+                  "product_id", product,
+                  "department_id", departments.findDepartment(product),
+                  "tier", departments.findPage(product)));
+      views.addAll(ViewFile.parseViews(readResource("department-views.json")));
+    }
     if (installed) {
-      new Installer(connection)
-          .installViews(ViewFile.parseViews(readResource("catalog-views.json")));
+      new Installer(connection).installViews(views);
     }
     Sql.runStatements(connection, "VACUUM ANALYZE");
   }

@@ -13,7 +13,7 @@ interface WorkloadSchema {
   /** Unless {@code installed}, the tables have no trigger and a write has no version. */
   static WorkloadSchema selectSchema(Workload workload, boolean installed) {
     return workload.keyspace().catalog()
-        ? new CatalogSchema(installed)
+        ? new CatalogSchema(workload, installed)
         : new WorkloadTable(workload, installed);
   }
 

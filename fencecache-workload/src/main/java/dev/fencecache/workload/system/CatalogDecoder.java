@@ -6,6 +6,7 @@ import dev.fencecache.server.admin.Json;
 import dev.fencecache.workload.log.LogRecord;
 import dev.fencecache.workload.log.LogRecord.Row;
 import dev.fencecache.workload.traffic.Catalog;
+import dev.fencecache.workload.traffic.Departments;
 import dev.fencecache.workload.traffic.Values;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -28,7 +29,7 @@ record CatalogDecoder(Catalog catalog) implements AnswerDecoder {
 
   @Override
   public String formatKey(int id) {
-    return Catalog.formatKey(id);
+    return catalog.formatKey(id);
   }
 
   @Override
@@ -56,6 +57,7 @@ record CatalogDecoder(Catalog catalog) implements AnswerDecoder {
     switch (Catalog.getOffset(id)) {
       case Catalog.FIRST_SLUG, Catalog.FIRST_SLUG + 1 -> decodeSlug(id, value, rows);
       case Catalog.FIRST_LISTING, Catalog.FIRST_LISTING + 1 -> decodeListing(id, value, rows);
+      case Catalog.DEPARTMENT -> decodeDepartment(id, value, rows);
       case Catalog.LABEL, Catalog.SELLER, Catalog.CATEGORY -> rows.add(decodeName(id, value));
       default -> decodePage(index, value, rows);
     }
@@ -72,6 +74,15 @@ record CatalogDecoder(Catalog catalog) implements AnswerDecoder {
             decodeText(id, slug, "slug_note", "slug_revision"),
             slug.size() == ENTRY_FIELD_COUNT && slug.path("id").asInt(-1) == product));
     decodePage(product, slug.path("page"), rows);
+  }
+
+  private void decodeDepartment(int id, JsonNode page, List<Row> rows) {
+    var departments = new Departments(catalog.productCount());
+    decodeListing(id, page.path("items"), rows);
+    if (page.path("total_count").asInt(-1)
+        != departments.countProducts(departments.findDepartment(Catalog.getIndex(id)))) {
+      rows.add(createRow(id, Values.CORRUPT, LogRecord.NO_VERSION));
+    }
   }
 
   private void decodeListing(int id, JsonNode listing, List<Row> rows) {

@@ -36,6 +36,9 @@ public record Catalog(int productCount) {
   public static final int SELLER = 12;
   public static final int CATEGORY = 13;
 
+  /** The product's entry on its page of one of the {@link Departments}. */
+  public static final int DEPARTMENT = 14;
+
   public static final int OPTIONAL_VARIANT_COUNT = FIRST_IMAGE - FIRST_VARIANT;
   public static final int IMAGE_COUNT = PLACEMENT - FIRST_IMAGE;
   public static final int PRODUCTS_PER_GROUP = 32;
@@ -43,7 +46,7 @@ public record Catalog(int productCount) {
   /** Revisions come from one sequence, which no crash resets. */
   public static final long HISTORY_ID = 0;
 
-  private static final int IDS_PER_INDEX = 14;
+  private static final int IDS_PER_INDEX = 15;
   private static final int PRODUCTS_PER_LABEL = 60_000;
   private static final int PRODUCTS_PER_SELLER = 100;
   private static final double SECOND_SLUG_SHARE = 0.1;
@@ -109,12 +112,16 @@ public record Catalog(int productCount) {
   }
 
   /** Returns the key of the view that shows {@code id}. */
-  public static String formatKey(int id) {
+  public String formatKey(int id) {
     int index = getIndex(id);
     return switch (getOffset(id)) {
       case FIRST_SLUG, FIRST_SLUG + 1 -> "slug:" + formatSlug(id);
       case FIRST_LISTING, FIRST_LISTING + 1 ->
           "listing:" + (findFirstCategory(index) + getOffset(id) - FIRST_LISTING);
+      case DEPARTMENT -> {
+        var departments = new Departments(productCount);
+        yield "department:" + departments.findDepartment(index) + ":" + departments.findPage(index);
+      }
       case LABEL -> "label:" + index;
       case SELLER -> "seller:" + index;
       case CATEGORY -> "category:" + index;
@@ -128,7 +135,8 @@ public record Catalog(int productCount) {
     return switch (getOffset(id)) {
       case PAGE -> index < productCount;
       case FIRST_LISTING, FIRST_LISTING + 1 -> id == findListingId(index, valueHash);
-      case FIRST_VARIANT, FIRST_IMAGE, PLACEMENT, FIRST_SLUG, LABEL, SELLER, CATEGORY -> true;
+      case FIRST_VARIANT, FIRST_IMAGE, PLACEMENT, FIRST_SLUG, DEPARTMENT, LABEL, SELLER, CATEGORY ->
+          true;
       default -> false;
     };
   }
@@ -146,6 +154,7 @@ public record Catalog(int productCount) {
       case IMAGE -> toId(product, FIRST_IMAGE + random.nextInt(IMAGE_COUNT));
       case SLUG -> toId(product, FIRST_SLUG + (random.nextDouble() < SECOND_SLUG_SHARE ? 1 : 0));
       case LISTING -> toId(product, FIRST_LISTING + product % 2);
+      case DEPARTMENT -> toId(new Departments(productCount).findShownProduct(product), DEPARTMENT);
       case LABEL -> toId(findLabel(product), LABEL);
       case SELLER -> toId(findSeller(product), SELLER);
       case CATEGORY -> toId(findFirstCategory(product) + product % 2, CATEGORY);
@@ -160,11 +169,16 @@ public record Catalog(int productCount) {
       case FIRST_SLUG, FIRST_SLUG + 1 ->
           List.of(
               write, new RowWrite(toId(index, 2 * FIRST_SLUG + 1 - offset), Values.ABSENT, false));
-      case FIRST_LISTING, FIRST_LISTING + 1 -> {
+      case FIRST_LISTING, FIRST_LISTING + 1, DEPARTMENT -> {
         int listingId = findListingId(index, write.valueHash());
         yield List.of(
             new RowWrite(toId(index, PLACEMENT), write.valueHash(), false),
-            new RowWrite(listingId, write.valueHash(), write.readAfterWrite()),
+            new RowWrite(
+                listingId, write.valueHash(), write.readAfterWrite() && offset != DEPARTMENT),
+            new RowWrite(
+                toId(index, DEPARTMENT),
+                write.valueHash(),
+                write.readAfterWrite() && offset == DEPARTMENT),
             new RowWrite(
                 toId(index, 2 * FIRST_LISTING + 1 - getOffset(listingId)), Values.ABSENT, false));
       }
