@@ -54,6 +54,7 @@ class ListingDifferentialIT extends PostgresFixture {
 
   private static final JsonMapper MAPPER = new JsonMapper();
   private static final int VIEW_COUNT = 8;
+  private static final int EXTENDED_VIEW_COUNT = 3;
   private static final int WRITER_COUNT = 3;
   private static final int TRANSACTIONS_PER_PHASE = 25;
   private static final int PRODUCT_COUNT = 12;
@@ -135,6 +136,10 @@ class ListingDifferentialIT extends PostgresFixture {
     primary = server;
     createTables(random);
     IntStream.range(0, VIEW_COUNT).forEach(index -> views.add(new RandomView("v" + index, random)));
+    var extensionRandom = new Random(-seed);
+    for (int index = 0; index < EXTENDED_VIEW_COUNT; index++) {
+      views.add(new RandomView("x" + index, extensionRandom).addAlternativesAndDistinct());
+    }
     installViews();
     origin = startPrimaryOrigin();
     cursor = origin.probe();

@@ -84,6 +84,7 @@ final class RandomView {
   private final List<Option> filters;
   private final List<Option> sortKeys;
   private final List<Option> columns = new ArrayList<>(List.of(createColumnOption("product.id")));
+  private boolean isDistinct;
 
   RandomView(String name, Random random) {
     this.name = name;
@@ -103,6 +104,20 @@ final class RandomView {
     sortKeys = shape == Shape.FIRST_ROW ? new ArrayList<>() : chooseOptions(SORT_KEYS, 0.25);
     Collections.shuffle(sortKeys, random);
     columns.addAll(chooseOptions(COLUMNS, 0.5));
+  }
+
+  /** Adds {@code or} to the filters, and {@code distinct} if the view's items are products. */
+  RandomView addAlternativesAndDistinct() {
+    List<Option> alternatives = chooseOptions(FILTERS, 0.6);
+    if (alternatives.size() > 1) {
+      filters.add(
+          new Option(
+              "product",
+              alternatives.stream().map(Option::json).collect(joining("}, {", "\"or\": [{", "}]")),
+              alternatives.stream().map(Option::sql).collect(joining(") OR (", "((", "))"))));
+    }
+    isDistinct = root.equals("product") && (sources.contains("link") || sources.contains("offer"));
+    return this;
   }
 
   String createDefinition() {
@@ -139,7 +154,7 @@ final class RandomView {
         .formatted(
             name,
             root,
-            listFields,
+            listFields + "\"distinct\": " + isDistinct + ",",
             sortKeys.isEmpty() ? "" : "\"order_by\": [" + joinJson(sortKeys) + "],",
             joinJson(keys),
             joinJson(columns),
@@ -163,12 +178,13 @@ final class RandomView {
     return """
         WITH p AS (SELECT ?::integer AS state, to_timestamp(? / 1000.0) AS now), %s
         SELECT key, json_agg(item ORDER BY rank)::text AS items FROM (
-          SELECT concat_ws(':', %s) AS key, to_json(item) AS item, row_number() OVER (ORDER BY %s) AS rank
+         SELECT *, row_number() OVER (PARTITION BY key, id ORDER BY rank) AS product_rank FROM (
+          SELECT concat_ws(':', %s) AS key, product.id, to_json(item) AS item, row_number() OVER (ORDER BY %s) AS rank
             FROM p, %s,
                  LATERAL (SELECT count(*), max(score) AS max_score, trim_scale(avg(score)) AS avg_score FROM review
                            WHERE product_id = product.id AND score <> 3 AND (%s OR posted_at <= p.now)) reviews,
                  LATERAL (SELECT %s%s) item
-           WHERE %s) items GROUP BY key
+           WHERE %s) joined) items WHERE product_rank = 1 OR %s GROUP BY key
         """
         .formatted(
             ListingDifferentialIT.TABLES.stream()
@@ -194,7 +210,8 @@ final class RandomView {
                         keys.stream().map(key -> key.sql + " IS NOT NULL"))
                     .map(condition -> condition + " AND ")
                     .collect(joining())
-                + "true");
+                + "true",
+            !isDistinct);
   }
 
   /** Returns what follows the prefix in each key that the test's rows can have, without pages. */

@@ -7,12 +7,16 @@ import dev.fencecache.postgres.DeploymentCheck.Severity;
 import dev.fencecache.postgres.failover.FailoverMode;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.jdbc.SqlExecutor;
 import dev.fencecache.postgres.schema.Installer;
+import dev.fencecache.postgres.schema.Migration;
 import dev.fencecache.postgres.schema.TableOptions;
 import dev.fencecache.postgres.schema.ViewDiff;
 import dev.fencecache.postgres.schema.ViewFile;
 import dev.fencecache.postgres.schema.ViewOptions;
 import dev.fencecache.postgres.schema.ViewSuggester;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -122,7 +126,15 @@ public final class PostgresCommand {
               description =
                   "manual: a promoted server refuses writes until fencecache.confirm_primary(). fenced: a tool or platform stops the old primary first, and a promoted server accepts writes at once. Required once if the server has standbys.")
           @Nullable FailoverMode failoverMode,
-      @Mixin ScriptOptions options) {
+      @Option(
+              names = "--migration",
+              paramLabel = "FILE",
+              description =
+                  "SQL to run first, in the same transaction, such as the rename of a column that a view uses. --dry-run runs it and rolls back.")
+          @Nullable Path migrationFile,
+      @Mixin ScriptOptions options)
+      throws IOException {
+    String migration = migrationFile == null ? null : Files.readString(migrationFile);
     List<TableOptions> tables =
         target.tableNames.stream()
             .map(
@@ -142,12 +154,20 @@ public final class PostgresCommand {
         target,
         options,
         (installer, connection) -> {
-          String script = installer.planInstall(tables, views);
-          if (failoverMode != null) {
-            return script + failoverMode.createStatement();
+          SqlExecutor.Task<String> planner =
+              _ -> {
+                String script = installer.planInstall(tables, views);
+                if (failoverMode != null) {
+                  return script + failoverMode.createStatement();
+                }
+                FailoverMode.requireChoice(connection);
+                return script;
+              };
+          if (migration == null) {
+            return planner.run(connection);
           }
-          FailoverMode.requireChoice(connection);
-          return script;
+          String script = Migration.planAfter(connection, migration, planner);
+          return options.dryRun ? Migration.formatPrelude(migration) + script : script;
         },
         "Installed",
         views.stream().map(ViewOptions::name).toList());

@@ -51,7 +51,9 @@ public final class Sql {
   public static List<List<Row>> runStatements(
       Connection connection, String sql, Object... parameters) throws SQLException {
     try (PreparedStatement statement =
-        connection.prepareStatement(PoolerReservation.extendStatements(connection, sql))) {
+        connection.prepareStatement(
+            PoolerReservation.extendStatements(
+                connection, OuterTransaction.nestStatements(connection, sql)))) {
       return executeStatement(statement, parameters);
     }
   }

@@ -68,9 +68,13 @@ public record Aggregate(Join join, List<Filter> filters, List<Output> outputs) {
     return filters.stream().anyMatch(Filter::usesClock);
   }
 
+  Stream<Filter> streamFilters(boolean usesClock) {
+    return Filter.selectFilters(filters, Filter::usesClock, usesClock);
+  }
+
   /** Returns the SQL for one row with the outputs, over the rows that meet {@code keyCondition}. */
   String createQuery(String keyCondition) {
-    String clockCondition = Filter.createCondition(filters.stream().filter(Filter::usesClock));
+    String clockCondition = Filter.createCondition(streamFilters(/* usesClock= */ true));
     return createQuery(
         outputs.stream()
             .map(output -> output.toSql(clockCondition))
@@ -85,7 +89,7 @@ public record Aggregate(Join join, List<Filter> filters, List<Output> outputs) {
             selectList,
             join.table().toSql(),
             keyCondition,
-            Filter.createCondition(filters.stream().filter(filter -> !filter.usesClock())));
+            Filter.createCondition(streamFilters(/* usesClock= */ false)));
   }
 
   SourceBuilder createSourceBuilder(KeyColumns recordedKey) {

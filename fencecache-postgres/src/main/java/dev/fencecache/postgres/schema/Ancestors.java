@@ -4,8 +4,8 @@ import dev.fencecache.postgres.jdbc.Sql;
 import java.util.List;
 
 /**
- * A field that holds the rows which a row reaches by following {@code parentKey} within its own
- * table, the most distant first.
+ * The rows which a row reaches by following {@code parentKey} within its own table: a field that
+ * has the most distant first, or further rows of a {@link Join}.
  *
  * @param selection has only columns
  */
@@ -30,6 +30,24 @@ public record Ancestors(String name, KeyColumns parentKey, Selection selection, 
                 Sql.joinIdentifiers("path.", parentKey.names()),
                 selection.createSelectList("t.*"),
                 maxDepth));
+  }
+
+  /** Returns the query for the row that meets {@code condition} and its ancestors, each once. */
+  String createRowQuery(TableName table, KeyColumns primaryKey, String condition) {
+    return """
+        WITH RECURSIVE path (depth, member) AS (
+          SELECT 0, ROW(t.*)::%1$s FROM %1$s t WHERE %2$s
+          UNION ALL
+          SELECT path.depth + 1, ROW(t.*)::%1$s
+            FROM path, LATERAL (SELECT * FROM %1$s t WHERE (%3$s) = (%4$s) OFFSET 0) t
+           WHERE path.depth < %5$s)
+        SELECT DISTINCT ON (%3$s) t.* FROM path, LATERAL (SELECT (path.member).*) t"""
+        .formatted(
+            table.toSql(),
+            condition,
+            Sql.joinIdentifiers("t.", primaryKey.names()),
+            Sql.joinIdentifiers("(path.member).", parentKey.names()),
+            maxDepth);
   }
 
   /** Returns the query for the primary keys of the rows that show the row {@code w.primary_key}. */

@@ -184,13 +184,9 @@ public record CachedView(
                     new AggregateOptions(
                         JoinOptions.of(aggregate.join()), aggregate.filters(), aggregate.outputs()))
             .toList(),
-        listAncestors().stream()
-            .map(
-                path ->
-                    new AncestorOptions(
-                        path.name(), path.parentKey().names(), path.selection(), path.maxDepth()))
-            .toList(),
-        findPaging());
+        listAncestors().stream().map(AncestorOptions::of).toList(),
+        findPaging(),
+        listing == null ? null : listing.distinct());
   }
 
   /** Returns the use of {@code table} by a view that is no listing. */

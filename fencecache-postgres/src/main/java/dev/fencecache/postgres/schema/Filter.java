@@ -5,6 +5,9 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +17,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param values the text of the constants. Without any, the column is compared with NULL.
  * @param acceptsNull whether a NULL also meets the condition
+ * @param alternative the number, from 1, of its object in {@code or}; 0 if every row must meet it
  */
-public record Filter(String column, Operator operator, List<String> values, boolean acceptsNull) {
+public record Filter(
+    String column, Operator operator, List<String> values, boolean acceptsNull, int alternative) {
+  Filter(String column, Operator operator, List<String> values, boolean acceptsNull) {
+    this(column, operator, values, acceptsNull, 0);
+  }
+
   /** The value that denotes the database's clock in an ordering comparison. */
   static final String NOW = "now";
 
@@ -62,21 +71,50 @@ public record Filter(String column, Operator operator, List<String> values, bool
       @JsonProperty("operator") @Nullable Operator operator,
       @JsonProperty("values") List<String> values,
       @JsonProperty("acceptsNull") boolean acceptsNull,
+      @JsonProperty("alternative") int alternative,
       @JsonProperty("value") @Nullable String value) {
     return operator == null
         ? ofEquality(column, value)
-        : new Filter(column, operator, values, acceptsNull);
+        : new Filter(column, operator, values, acceptsNull, alternative);
   }
 
-  /** Returns the SQL that the row {@code t} meets all {@code filters}. */
+  /**
+   * Returns the SQL that the row {@code t} meets {@code filters}, which has every alternative or
+   * none.
+   */
   static String createCondition(Stream<Filter> filters) {
-    String condition = filters.map(Filter::toSql).collect(Collectors.joining(" AND "));
-    return condition.isEmpty() ? "true" : condition;
+    TreeMap<Integer, String> conditions =
+        filters.collect(
+            Collectors.groupingBy(
+                Filter::alternative,
+                TreeMap::new,
+                Collectors.mapping(Filter::toSql, Collectors.joining(" AND "))));
+    String common = Objects.requireNonNullElse(conditions.remove(0), "true");
+    return conditions.isEmpty()
+        ? common
+        : "%s AND (%s)".formatted(common, String.join(" OR ", conditions.values()));
+  }
+
+  /**
+   * Returns the filters with that result of {@code test}, which is true for all alternatives if it
+   * is for one.
+   */
+  static Stream<Filter> selectFilters(
+      List<Filter> filters, Predicate<Filter> test, boolean result) {
+    boolean alternativeResult =
+        filters.stream().filter(filter -> filter.alternative > 0).anyMatch(test);
+    return filters.stream()
+        .filter(
+            filter -> result == (filter.alternative > 0 ? alternativeResult : test.test(filter)));
+  }
+
+  Filter withAlternative(int number) {
+    return new Filter(column, operator, values, acceptsNull, number);
   }
 
   /** Returns whether the column has one value, or NULL, in all rows that meet this condition. */
   boolean fixesColumn() {
-    return operator == Operator.EQUAL && (values.isEmpty() || !acceptsNull);
+    return alternative == 0 && operator == Operator.EQUAL && (values.isEmpty() || !acceptsNull);
   }
 
   boolean usesClock() {
@@ -84,7 +122,7 @@ public record Filter(String column, Operator operator, List<String> values, bool
   }
 
   /** Returns the SQL for the row {@code t}. */
-  String toSql() {
+  private String toSql() {
     String quotedColumn = "t." + Sql.quoteIdentifier(column);
     if (values.isEmpty()) {
       return quotedColumn + (operator == Operator.EQUAL ? " IS NULL" : " IS NOT NULL");

@@ -2,6 +2,7 @@ package dev.fencecache.postgres.schema;
 
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.codec.MembershipCodec;
+import dev.fencecache.postgres.jdbc.OuterTransaction;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -175,6 +176,14 @@ public final class Installer {
     if (requested.isEmpty()) {
       for (Definition installed : catalog.getUserDefinitions()) {
         requested.add(DefinitionCheck.inspectAgain(connection, installed));
+      }
+    }
+    if (OuterTransaction.isOpen(connection)) {
+      // A migration must not break what it does not redefine.
+      for (Definition altered : Migration.selectAltered(connection, catalog.getUserDefinitions())) {
+        if (requested.stream().noneMatch(other -> isReplacedBy(altered, other))) {
+          requested.add(DefinitionCheck.inspectAgain(connection, altered));
+        }
       }
     }
     ViewIndexes.requireIndexes(connection, requested);

@@ -101,6 +101,9 @@ final class JoinGraph {
     for (Join join : listing.joins()) {
       sources.add(new SourceBuilder(join.table(), getEdge(sources.size()).childKey));
       sources.getLast().addLookupKey(join.key());
+      if (join.ancestors() != null) {
+        sources.getLast().addLookupKey(join.ancestors().parentKey());
+      }
     }
     for (Aggregate aggregate : view.aggregates()) {
       sources.add(aggregate.createSourceBuilder(getEdge(sources.size()).childKey));
@@ -114,6 +117,13 @@ final class JoinGraph {
     view.references()
         .forEach(reference -> addKeys(sources, reference.key().names(), reference.key().types()));
     addSelection(sources);
+    Distinct distinct = listing.distinct();
+    if (distinct != null) {
+      distinct
+          .streamPaths()
+          .map(this::resolveColumn)
+          .forEach(column -> sources.get(column.sourceIndex).addSortColumn(column.name));
+    }
     return sources.stream().map(SourceBuilder::build).toList();
   }
 

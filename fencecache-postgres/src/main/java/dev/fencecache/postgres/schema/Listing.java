@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The further parts of a view whose items rounds store in an entry table; see {@code listing.sql}.
+ * The further parts of a view whose items are stored in an entry table; see {@code listing.sql}.
  *
  * @param rootKey the columns that identify a row of the view's own table, or a few rows
  * @param hasPrimaryKey whether {@code rootKey} is the primary key
@@ -16,7 +16,8 @@ public record Listing(
     List<Join> joins,
     List<Ancestors> ancestors,
     List<SortColumn> sortColumns,
-    @Nullable Paging paging) {
+    @Nullable Paging paging,
+    @Nullable Distinct distinct) {
 
   /** {@code collation} is a qualified SQL name, and null unless the type is text. */
   public record SortColumn(SortType type, @Nullable String collation) {}

@@ -79,17 +79,31 @@ final class ListingQueries {
       sql.append(
           """
           UNION ALL SELECT %s COLLATE "C"
-                FROM (SELECT DISTINCT key FROM change WHERE source_index = %s OFFSET 0) w (primary_key),
+                FROM (%s OFFSET 0) w (primary_key),
                      %s
                WHERE %s
           """
               .formatted(
                   listing.rootKey().createKeyExpression("", "t0."),
-                  sourceIndex,
+                  createChangedKeys(sourceIndex),
                   String.join(", ", lookups),
                   listing.rootKey().createNotNullTest("t0.")));
     }
     return sql.toString();
+  }
+
+  /** A row that a join reaches as an ancestor changes the joins of all its descendants. */
+  private String createChangedKeys(int sourceIndex) {
+    String keys = "SELECT DISTINCT key FROM change WHERE source_index = " + sourceIndex;
+    Join join = graph.getJoin(sourceIndex);
+    if (join.ancestors() == null) {
+      return keys;
+    }
+    return "%1$s UNION SELECT %2$s FROM (%1$s OFFSET 0) w (primary_key), LATERAL (%3$s) t"
+        .formatted(
+            keys,
+            join.key().createKeyExpression("", "t."),
+            join.ancestors().createDescendantQuery(join.table(), join.key()));
   }
 
   /** Returns the columns of an entry. One that only the clock excludes has no key. */
@@ -119,6 +133,33 @@ final class ListingQueries {
                   MAX_SORT_CHARACTER_COUNT / (int) Math.max(1, textCount)));
     }
     return String.join(", ", fields);
+  }
+
+  /**
+   * Returns the SQL that {@code distinct} keeps an entry. One without a key holds a future change.
+   */
+  String createDistinctTest() {
+    Distinct distinct = listing.distinct();
+    if (distinct == null) {
+      return "true";
+    }
+    String isListed =
+        "(%s) IS TRUE".formatted(Filter.createCondition(streamFilters(/* dependsOnClock= */ true)));
+    return "NOT %1$s OR row_number() OVER (PARTITION BY k.key, %1$s, %2$s ORDER BY %3$s) = 1"
+        .formatted(isListed, createDistinctColumns(distinct), createDistinctOrder(distinct));
+  }
+
+  private String createDistinctColumns(Distinct distinct) {
+    return Sql.joinIdentifiers("t0.", listing.rootKey().names())
+        + (distinct.columnNames().isEmpty() ? "" : ", ")
+        + Sql.joinIdentifiers("t.", distinct.columnNames());
+  }
+
+  /** The item breaks the ties of a joined table without a primary key. */
+  private String createDistinctOrder(Distinct distinct) {
+    return Stream.concat(distinct.sortKeys().stream(), view.selection().sortKeys().stream())
+        .map(sortKey -> "t." + sortKey.toSql() + ", ")
+        .collect(Collectors.joining("", "", "i.item"));
   }
 
   /** Returns the FROM item with the rows of root {@code w.primary_key}. */
@@ -155,29 +196,47 @@ final class ListingQueries {
   }
 
   String createJoinedCount(String keyCondition) {
-    return "(SELECT convert_to(count(*)::text, 'UTF8') %s)".formatted(createListRows(keyCondition));
+    Distinct distinct = listing.distinct();
+    return "(SELECT convert_to(count(*)::text, 'UTF8') FROM (SELECT %s %s) t)"
+        .formatted(
+            distinct == null ? "" : "DISTINCT " + createDistinctColumns(distinct),
+            createListRows(keyCondition));
   }
 
   /** All three parameters are SQL. */
   String createJoinedItems(String keyCondition, String listKey, String pageNumber) {
     var entries = new EntryTable(view, listing);
     String items =
-        "SELECT %s %s%s LIMIT %4$s OFFSET (%5$s::bigint - 1) * %4$s"
+        "%s%s LIMIT %3$s OFFSET (%4$s::bigint - 1) * %3$s"
             .formatted(
-                createItem(),
-                createListRows(keyCondition),
+                createItemQuery(keyCondition),
                 view.selection().createOrderClause(),
                 entries.getPageSize(),
                 pageNumber);
     return entries.wrapItems(items, listKey);
   }
 
+  /** Its rows {@code t} have the columns of {@code order_by}. */
+  private String createItemQuery(String keyCondition) {
+    Distinct distinct = listing.distinct();
+    if (distinct == null) {
+      return "SELECT i.item " + createListRows(keyCondition);
+    }
+    // No join has an empty name, so no path starts with a dot.
+    return "SELECT t.\".item\" FROM (SELECT DISTINCT ON (%1$s) t.*, i.item AS \".item\" %2$s ORDER BY %1$s, %3$s) t"
+        .formatted(
+            createDistinctColumns(distinct),
+            createListRows(keyCondition),
+            createDistinctOrder(distinct));
+  }
+
   private String createListRows(String keyCondition) {
-    return "FROM %s, %s t0, %s WHERE %s AND %s"
+    return "FROM %s, %s t0, %s, LATERAL (SELECT %s) i (item) WHERE %s AND %s"
         .formatted(
             Filter.CLOCK_SOURCE,
             view.table().toSql(),
             createJoinedRows(""),
+            createItem(),
             keyCondition,
             Filter.createCondition(view.selection().filters().stream()));
   }
@@ -199,9 +258,13 @@ final class ListingQueries {
     var items = new ArrayList<String>();
     for (int sourceIndex = 1; sourceIndex <= listing.joins().size(); sourceIndex++) {
       Join join = graph.getJoin(sourceIndex);
-      items.add(
-          "LATERAL (SELECT * FROM %s t WHERE %s%s) t%s"
-              .formatted(join.table().toSql(), createJoinCondition(join), suffix, sourceIndex));
+      String rows =
+          join.ancestors() == null
+              ? "SELECT * FROM %s t WHERE %s"
+                  .formatted(join.table().toSql(), createJoinCondition(join))
+              : join.ancestors()
+                  .createRowQuery(join.table(), join.key(), createJoinCondition(join));
+      items.add("LATERAL (%s%s) t%s".formatted(rows, suffix, sourceIndex));
     }
     for (int index = 0; index < view.aggregates().size(); index++) {
       Aggregate aggregate = view.aggregates().get(index);
@@ -244,15 +307,14 @@ final class ListingQueries {
   }
 
   private Stream<Filter> streamFilters(boolean dependsOnClock) {
-    return view.selection().filters().stream()
-        .filter(
-            filter -> {
-              Column column = graph.resolveColumn(filter.column());
-              return dependsOnClock
-                  == (filter.usesClock()
-                      || (graph.isAggregateOutput(column)
-                          && graph.getAggregate(column).usesClock()));
-            });
+    return Filter.selectFilters(
+        view.selection().filters(),
+        filter -> {
+          Column column = graph.resolveColumn(filter.column());
+          return filter.usesClock()
+              || (graph.isAggregateOutput(column) && graph.getAggregate(column).usesClock());
+        },
+        dependsOnClock);
   }
 
   private String createListKey() {
@@ -295,6 +357,9 @@ final class ListingQueries {
     selection.filters().forEach(filter -> paths.add(filter.column()));
     selection.sortKeys().forEach(sortKey -> paths.add(sortKey.column()));
     view.references().forEach(reference -> paths.addAll(reference.key().names()));
+    if (listing.distinct() != null) {
+      listing.distinct().streamPaths().forEach(paths::add);
+    }
     return paths.stream()
         .map(path -> formatColumn(path) + " AS " + quoteIdentifier(path))
         .collect(Collectors.joining(", "));

@@ -111,6 +111,7 @@ final class ListingScripts {
                     Map.of(
                         "entryTable", table.toSql(), "joinedRoots", queries.createJoinedRoots()))),
             entry("entryFields", queries.createEntryFields()),
+            entry("distinctTest", queries.createDistinctTest()),
             entry("entrySource", queries.createEntrySource()));
     return fillTemplate(templateName, values);
   }

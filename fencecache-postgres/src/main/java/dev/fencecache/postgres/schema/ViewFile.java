@@ -51,7 +51,7 @@ public final class ViewFile {
   private static final int DEFAULT_DEPTH = 10;
   private static final int MAX_DEPTH = 100;
 
-  /** A round compares this many items of each changed list at most. */
+  /** A step compares this many items of each changed list at most. */
   private static final int MAX_PAGED_ITEM_COUNT = 10_000;
 
   private ViewFile() {}
@@ -101,6 +101,7 @@ public final class ViewFile {
         "ancestors",
         "list",
         "where",
+        "distinct",
         "order_by",
         "limit",
         "page_size",
@@ -139,12 +140,12 @@ public final class ViewFile {
         rows.getField("join").listFields().stream().map(ViewFile::parseJoin).toList(),
         rows.getField("aggregate").listFields().stream().map(ViewFile::parseAggregate).toList(),
         rows.getField("ancestors").listFields().stream().map(ViewFile::parseAncestors).toList(),
-        parsePaging(rows));
+        parsePaging(rows),
+        parseDistinct(rows));
   }
 
   private static Selection parseSelection(Field rows) {
     Field columns = rows.getField("columns");
-    Field order = rows.getField("order_by");
     List<String> sourceNames = listSourceNames(rows);
     List<String> columnNames = null;
     List<String> fieldNames = null;
@@ -162,9 +163,7 @@ public final class ViewFile {
         columnNames,
         Objects.equals(fieldNames, columnNames) ? null : fieldNames,
         parseFilters(rows.getField("where")),
-        order.isPresent()
-            ? order.toTexts().stream().map(ViewFile::parseSortKey).toList()
-            : List.of(),
+        parseSortKeys(rows),
         rows.getField("limit").findPositiveInteger());
   }
 
@@ -204,22 +203,41 @@ public final class ViewFile {
     return new Paging(pageSize, pageCount);
   }
 
+  private static @Nullable Distinct parseDistinct(Field view) {
+    Field distinct = view.getField("distinct");
+    if (!distinct.isPresent() || (distinct.value.isBoolean() && !distinct.toBoolean())) {
+      return null;
+    } else if (view.getField("join").listFields().isEmpty()) {
+      throw distinct.createError("used with \"join\"");
+    } else if (distinct.value.isBoolean()) {
+      return new Distinct(List.of(), List.of());
+    } else if (!distinct.value.isObject()) {
+      throw distinct.createError("true, or an object with on or order_by");
+    }
+    distinct.checkNames("on", "order_by");
+    Field on = distinct.getField("on");
+    return new Distinct(on.isPresent() ? on.toTexts() : List.of(), parseSortKeys(distinct));
+  }
+
   private static JoinOptions parseJoin(Field join) {
-    join.checkNames("table", "on");
+    join.checkNames("table", "on", "ancestors");
+    join.getField("ancestors").checkNames("on", "max_depth");
     return parseJoinedTable(join);
   }
 
   private static JoinOptions parseJoinedTable(Field join) {
     String tableName = join.getField("table").toText();
     Field on = join.getField("on");
+    Field path = join.getField("ancestors");
+    AncestorOptions ancestors = path.isPresent() ? parseAncestors(path) : null;
     if (on.value.isArray()) {
-      return new JoinOptions(join.name, tableName, on.toKeyColumns(), null);
+      return new JoinOptions(join.name, tableName, on.toKeyColumns(), null, ancestors);
     } else if (!on.value.isObject() || on.value.isEmpty()) {
       throw on.createError(
           "an object that maps columns of table=%s to those of the view's table or an earlier join"
               .formatted(tableName));
     }
-    return new JoinOptions(join.name, tableName, on.listNames(), on.toFieldTexts());
+    return new JoinOptions(join.name, tableName, on.listNames(), on.toFieldTexts(), ancestors);
   }
 
   private static AggregateOptions parseAggregate(Field aggregate) {
@@ -264,9 +282,27 @@ public final class ViewFile {
   }
 
   private static List<Filter> parseFilters(Field where) {
-    return where.listFields().stream()
-        .flatMap(column -> parseColumnFilters(column).stream())
-        .toList();
+    var filters = new ArrayList<Filter>();
+    for (Field field : where.listFields()) {
+      if (!field.name.equals("or") || !field.value.isArray()) {
+        filters.addAll(parseColumnFilters(field));
+        continue;
+      } else if (field.value.size() < 2) {
+        throw field.createError("an array of at least two objects");
+      }
+      for (int index = 0; index < field.value.size(); index++) {
+        var alternative = new Field(field.path + "[" + index + "]", "", field.value.get(index));
+        if (alternative.listFields().isEmpty()) {
+          throw alternative.createError("an object with at least one column");
+        }
+        for (Field column : alternative.listFields()) {
+          for (Filter filter : parseColumnFilters(column)) {
+            filters.add(filter.withAlternative(index + 1));
+          }
+        }
+      }
+    }
+    return filters;
   }
 
   private static List<Filter> parseColumnFilters(Field column) {
@@ -312,6 +348,13 @@ public final class ViewFile {
       throw field.createError("one constant without NUL characters, or null");
     }
     return value.isNull() ? null : value.asText();
+  }
+
+  private static List<SortKey> parseSortKeys(Field parent) {
+    Field order = parent.getField("order_by");
+    return order.isPresent()
+        ? order.toTexts().stream().map(ViewFile::parseSortKey).toList()
+        : List.of();
   }
 
   private static SortKey parseSortKey(String text) {

@@ -32,8 +32,7 @@ final class ViewIndexes {
     }
     for (Aggregate aggregate : view.aggregates()) {
       Join join = aggregate.join();
-      List<Filter> filters =
-          aggregate.filters().stream().filter(filter -> !filter.usesClock()).toList();
+      List<Filter> filters = aggregate.streamFilters(/* usesClock= */ false).toList();
       addMissingIndex(
           "aggregate=" + join.name() + ": ",
           createCheck(join.table(), join.key(), filters).findLookupIndex(List.of()));
@@ -93,7 +92,15 @@ final class ViewIndexes {
       if (isJoin) {
         addMissingIndex(
             field, createCheck(join.table(), join.key(), List.of()).findLookupIndex(List.of()));
-        checkFanOut(graph, sourceIndex);
+        if (listing.distinct() == null) {
+          checkFanOut(graph, sourceIndex);
+        }
+        if (join.ancestors() != null) {
+          addMissingIndex(
+              field,
+              createCheck(join.table(), join.ancestors().parentKey(), List.of())
+                  .findLookupIndex(List.of()));
+        }
       }
       Edge edge = graph.getEdge(sourceIndex);
       addMissingIndex(

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves a view's declaration, and refuses one that cannot be kept fresh. */
 final class ViewInspector {
@@ -119,7 +120,8 @@ final class ViewInspector {
                     joins,
                     defineAncestors(),
                     runStep("order_by", () -> sortKeys.stream().map(this::defineSort).toList()),
-                    options.paging()));
+                    options.paging(),
+                    defineDistinct(rootKey.get())));
     checkFieldNames(view);
     Sql.queryUserTables(connection, view.listTableNames(), createTrialQuery(view));
     return view;
@@ -167,7 +169,7 @@ final class ViewInspector {
     return runStep(label + join.name(), () -> new TableInspector(connection, join.tableName()));
   }
 
-  private Join defineJoin(JoinOptions join, TableInspector joined) {
+  private Join defineJoin(JoinOptions join, TableInspector joined) throws SQLException {
     KeyColumns key = joined.defineKey(join.columnNames());
     KeyColumns parentKey =
         defineKey(join.parentColumns() == null ? table.getPrimaryKey() : join.parentColumns());
@@ -183,7 +185,27 @@ final class ViewInspector {
                 .formatted(name, parentName));
       }
     }
-    return new Join(join.name(), joined.getTable(), key, parentKey.names());
+    List<Integer> parentIndexes =
+        parentKey.names().stream()
+            .map(path -> resolveColumn(path).sourceIndex())
+            .distinct()
+            .toList();
+    if (parentIndexes.stream()
+        .anyMatch(index -> index > 0 && joins.get(index - 1).ancestors() != null)) {
+      throw new IllegalArgumentException(
+          "on cannot name a join that has \"ancestors\"; add a reference to another view instead");
+    }
+    AncestorOptions path = join.ancestors();
+    if (path != null && (!key.names().equals(joined.getPrimaryKey()) || parentIndexes.size() > 1)) {
+      throw joined.createError(
+          "has \"ancestors\", so on must map its primary key, in order, to columns of one table");
+    }
+    return new Join(
+        join.name(),
+        joined.getTable(),
+        key,
+        parentKey.names(),
+        path == null ? null : runStep("ancestors", () -> defineAncestors(joined, path)));
   }
 
   private static void checkSameForm(String field, KeyColumns key, KeyColumns parentKey) {
@@ -203,7 +225,8 @@ final class ViewInspector {
     }
   }
 
-  private Aggregate defineAggregate(AggregateOptions aggregate, TableInspector joined) {
+  private Aggregate defineAggregate(AggregateOptions aggregate, TableInspector joined)
+      throws SQLException {
     aggregate
         .filters()
         .forEach(filter -> checkFilter(filter, getType(joined.getColumn(filter.column()))));
@@ -248,15 +271,35 @@ final class ViewInspector {
     return embeds;
   }
 
+  private @Nullable Distinct defineDistinct(KeyColumns rootKey) throws SQLException {
+    Distinct distinct = options.distinct();
+    if (distinct == null) {
+      return null;
+    } else if (!rootKey.names().equals(table.findPrimaryKey())) {
+      throw table.createError("needs a primary key without an enum or citext for \"distinct\"");
+    }
+    for (String path : distinct.streamPaths().toList()) {
+      runStep(
+          "distinct",
+          () -> {
+            if (resolveColumn(path).sourceIndex() > joins.size()) {
+              throw new IllegalArgumentException("column=" + path + " belongs to an aggregate");
+            }
+            return defineSort(new SortKey(path, false));
+          });
+    }
+    return distinct;
+  }
+
   private List<Ancestors> defineAncestors() throws SQLException {
     var fields = new ArrayList<Ancestors>();
     for (AncestorOptions path : options.ancestors()) {
-      fields.add(runStep("ancestors=" + path.name(), () -> defineAncestors(path)));
+      fields.add(runStep("ancestors=" + path.name(), () -> defineAncestors(table, path)));
     }
     return fields;
   }
 
-  private Ancestors defineAncestors(AncestorOptions path) {
+  private static Ancestors defineAncestors(TableInspector table, AncestorOptions path) {
     KeyColumns parentKey = table.defineKey(path.parentColumns());
     checkSameForm("on", parentKey, table.defineKey(table.getPrimaryKey()));
     Objects.requireNonNullElse(path.selection().columnNames(), List.<String>of())
@@ -312,7 +355,7 @@ final class ViewInspector {
     for (int index = 0; index < joins.size(); index++) {
       Join join = joins.get(index);
       tables.get(index + 1).findPrimaryKey().stream()
-          .filter(column -> !join.key().names().contains(column))
+          .filter(column -> join.ancestors() != null || !join.key().names().contains(column))
           .map(column -> join.name() + "." + column)
           .forEach(paths::add);
     }

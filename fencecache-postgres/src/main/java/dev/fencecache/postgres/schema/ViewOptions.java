@@ -21,7 +21,8 @@ public record ViewOptions(
     List<JoinOptions> joins,
     List<AggregateOptions> aggregates,
     List<AncestorOptions> ancestors,
-    @Nullable Paging paging) {
+    @Nullable Paging paging,
+    @Nullable Distinct distinct) {
 
   /** Declares the field {@code name} as the value of another view. */
   public record ReferenceOptions(
@@ -29,7 +30,12 @@ public record ViewOptions(
 
   /** Declares {@link Ancestors}. */
   public record AncestorOptions(
-      String name, List<String> parentColumns, Selection selection, int maxDepth) {}
+      String name, List<String> parentColumns, Selection selection, int maxDepth) {
+    static AncestorOptions of(Ancestors path) {
+      return new AncestorOptions(
+          path.name(), path.parentKey().names(), path.selection(), path.maxDepth());
+    }
+  }
 
   /**
    * Declares a {@link Join}.
@@ -40,10 +46,15 @@ public record ViewOptions(
       String name,
       String tableName,
       List<String> columnNames,
-      @Nullable List<String> parentColumns) {
+      @Nullable List<String> parentColumns,
+      @Nullable AncestorOptions ancestors) {
     static JoinOptions of(Join join) {
       return new JoinOptions(
-          join.name(), join.table().toSql(), join.key().names(), join.parentColumns());
+          join.name(),
+          join.table().toSql(),
+          join.key().names(),
+          join.parentColumns(),
+          join.ancestors() == null ? null : AncestorOptions.of(join.ancestors()));
     }
   }
 

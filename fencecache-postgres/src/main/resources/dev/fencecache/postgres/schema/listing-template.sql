@@ -32,10 +32,12 @@ BEGIN
   ${reachedRoots},
   affected (root) AS MATERIALIZED (SELECT unnest(step.roots) COLLATE "C" UNION TABLE reached)
   SELECT has_more, ARRAY(TABLE affected), ARRAY(
-           SELECT ROW(${entryFields})::${entryTable}
-             FROM (SELECT root COLLATE "default" FROM affected) w (primary_key),
-                  ${entrySource}
-            WHERE ${keyHash} % refresh.share_count = refresh.share_index LIMIT refresh.entry_limit)
+           SELECT entry FROM (
+             SELECT ROW(${entryFields})::${entryTable} AS entry, ${distinctTest} AS is_kept
+               FROM (SELECT root COLLATE "default" FROM affected) w (primary_key),
+                    ${entrySource}
+              WHERE ${keyHash} % refresh.share_count = refresh.share_index) entries
+            WHERE is_kept LIMIT refresh.entry_limit)
     INTO has_more, roots, new_entries FROM overflow;
   IF is_awaited AND (has_more OR cardinality(new_entries) = entry_limit) THEN
     PERFORM fencecache.reject_large_change();

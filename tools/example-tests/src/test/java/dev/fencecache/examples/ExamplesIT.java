@@ -149,6 +149,30 @@ class ExamplesIT {
   }
 
   @Test
+  void browserPagesThroughCategoryAndSeesOwnEdit() throws Exception {
+    database.runSql(
+        """
+        INSERT INTO category VALUES (3, 'Garden');
+        INSERT INTO product SELECT n, 1, 3, 'product-' || n, 'Product ' || n, n FROM generate_series(201, 230) n;
+        INSERT INTO variant SELECT n || '-S', n, NULL, 1000 - n FROM generate_series(201, 230) n
+        """);
+
+    String views =
+        runRecipe(
+            "node", "src/test/recipes/browse-category.js", pageServer.createUrl("/category.html?id=3"));
+
+    assertThat(views)
+        .isEqualTo(
+            """
+            30 products, page 1 of 2; 24 from Product 230; Next
+            30 products, page 2 of 2; 6 from Product 206; Previous
+            30 products, page 1 of 2; 24 from Product 230; Next
+            29 products, page 1 of 2; 24 from Product 229; Next
+            29 products, page 2 of 2; 5 from Product 205; Previous\
+            """);
+  }
+
+  @Test
   void showsOwnEditsAndHealthOnSpringBoot4() throws Exception {
     for (int index = 0; index < 20; index++) {
       boot4Server.sendEdit(

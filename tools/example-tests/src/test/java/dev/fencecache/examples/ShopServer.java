@@ -64,12 +64,16 @@ record ShopServer(Process process, int port, File logFile) implements AutoClosea
     assertThat(response.statusCode()).as(response.body()).isEqualTo(204);
   }
 
+  String createUrl(String path) {
+    return "http://127.0.0.1:" + port + path;
+  }
+
   @Override
   public void close() {
     process.destroyForcibly().onExit().join();
   }
 
   private HttpRequest.Builder createRequest(String path) {
-    return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path));
+    return HttpRequest.newBuilder(URI.create(createUrl(path)));
   }
 }

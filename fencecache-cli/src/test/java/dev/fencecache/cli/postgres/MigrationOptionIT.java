@@ -1,0 +1,85 @@
+package dev.fencecache.cli.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.cli.CommandResult;
+import dev.fencecache.cli.common.ExitCodes;
+import dev.fencecache.client.Codec;
+import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.core.runtime.Permission;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** {@code postgres install --migration} beside a running cluster. */
+class MigrationOptionIT extends DatabaseFixture {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final String RENAME_SQL = "ALTER TABLE product RENAME slug TO handle";
+  private static final String CARD_VIEW =
+      """
+      "card": {"table": "product", "columns": {"slug": "%s"}}""";
+  private static final String INDEX_VIEW =
+      """
+      "index": {"table": "product", "list": true, "key": [], "limit": 9, "order_by": ["%1$s"], "columns": {"slug": "%1$s"}}""";
+
+  @Test
+  void renamesColumnWithoutFailedRead() throws Exception {
+    server.runSql(
+        "CREATE TABLE product (id integer PRIMARY KEY, slug text); INSERT INTO product VALUES (1, 'lamp')");
+    String views = CARD_VIEW + "," + INDEX_VIEW;
+    install(views.formatted("slug"), "SELECT 1").assertSuccess();
+
+    try (var cluster = startCluster("--gateways=0");
+        FenceCacheClient client =
+            cluster
+                .loadDeployment()
+                .createClientBuilder(Permission.READ)
+                .timeout(TIMEOUT)
+                .connectTimeout(TIMEOUT)
+                .build()) {
+      install(CARD_VIEW.formatted("handle"), RENAME_SQL).assertError(ExitCodes.USAGE, "view=index");
+      assertThat(install(views.formatted("handle"), RENAME_SQL, "--dry-run").assertSuccess())
+          .contains(RENAME_SQL);
+
+      var migration =
+          CompletableFuture.supplyAsync(() -> install(views.formatted("handle"), RENAME_SQL));
+      while (!migration.isDone()) {
+        assertSlug(client, "lamp");
+      }
+
+      migration.join().assertSuccess();
+      server.runSql("UPDATE product SET handle = 'desk'");
+      assertSlug(client, "desk");
+    }
+  }
+
+  private static void assertSlug(FenceCacheClient client, String slug) {
+    client.observeDatabaseCommits();
+    assertThat(client.get("card:1").decode(Codec.UTF_8)).isEqualTo("{\"slug\":\"%s\"}", slug);
+    assertThat(client.get("index:").decode(Codec.UTF_8)).isEqualTo("[{\"slug\":\"%s\"}]", slug);
+  }
+
+  private CommandResult install(String views, String migration, String... options) {
+    try {
+      return CommandResult.runCommand(
+          Stream.concat(
+                  Stream.of(
+                      "postgres",
+                      "install",
+                      "--url=" + server.getUrl(),
+                      "--views="
+                          + Files.writeString(
+                              directory.resolve("views.json"), "{\"views\": {" + views + "}}"),
+                      "--migration="
+                          + Files.writeString(directory.resolve("migration.sql"), migration)),
+                  Stream.of(options))
+              .toArray());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
