@@ -47,6 +47,9 @@ public final class StreamSubscriber {
   private List<Member> sources = List.of();
   private List<Member> localSources = List.of();
   private @Nullable Call subscription;
+  // A subscription to the only source that went silent. Its link is not in links. A new connection
+  // to an overloaded source takes longer than the old one's next batch, so the first batch decides.
+  private @Nullable Call silentSubscription;
   private @Nullable Call standbyQuery;
   private @Nullable Member source;
   private long nextCallId = 1;
@@ -122,6 +125,9 @@ public final class StreamSubscriber {
   public void setSources(List<Member> newSources, Location location) {
     sources = List.copyOf(newSources);
     localSources = sources.stream().filter(location::containsMember).toList();
+    if (silentSubscription != null && !sources.contains(silentSubscription.link().getMember())) {
+      closeSilentSubscription();
+    }
     for (Member member : List.copyOf(links.keySet())) {
       if (!sources.contains(member)) {
         closeLink(member);
@@ -158,8 +164,7 @@ public final class StreamSubscriber {
   }
 
   private Call startCall(Member member, SlotSet callSlots, boolean resume) {
-    PeerLink link =
-        links.computeIfAbsent(member, key -> new PeerLink(context, key, new SourceHandler(key)));
+    PeerLink link = links.computeIfAbsent(member, key -> new SourceHandler(key).link);
     var call = new Call(nextCallId++, link);
     LogPosition after = resume ? new LogPosition(historyId, position) : null;
     link.send(
@@ -196,6 +201,22 @@ public final class StreamSubscriber {
     }
   }
 
+  private void closeSilentSubscription() {
+    if (silentSubscription != null) {
+      silentSubscription.link().close();
+      silentSubscription = null;
+    }
+  }
+
+  private void resumeSilentSubscription(Call call) {
+    cancelCalls();
+    source = call.link().getMember();
+    closeLink(source);
+    links.put(source, call.link());
+    subscription = call;
+    silentSubscription = null;
+  }
+
   private void checkSource() {
     if (subscription == null) {
       return;
@@ -209,7 +230,13 @@ public final class StreamSubscriber {
             MAX_SILENCE_CHECK_COUNT,
             MIN_SILENCE_CHECK_COUNT * (1 + consecutiveFailureCount / sources.size()));
     if (++silentCheckCount >= maxCheckCount) {
-      closeLink(subscription.link().getMember());
+      if (sources.size() == 1 && silentSubscription == null && subscription.link().isOpen()) {
+        links.remove(subscription.link().getMember());
+        silentSubscription = subscription;
+        subscription = null;
+      } else {
+        closeLink(subscription.link().getMember());
+      }
       switchToNextSource("silent");
     } else if (sources.size() > 1
         && position != NO_POSITION
@@ -292,6 +319,7 @@ public final class StreamSubscriber {
       subscribe();
       return;
     }
+    closeSilentSubscription();
     silentCheckCount = 0;
     consecutiveFailureCount = 0;
     requestedPosition = Long.MAX_VALUE;
@@ -324,9 +352,11 @@ public final class StreamSubscriber {
 
   private final class SourceHandler implements ConnectionHandler {
     private final Member member;
+    private final PeerLink link;
 
     SourceHandler(Member member) {
       this.member = member;
+      this.link = new PeerLink(context, member, this);
     }
 
     @Override
@@ -336,6 +366,11 @@ public final class StreamSubscriber {
 
     @Override
     public void onMessage(Connection connection, Message message) {
+      if (silentSubscription != null
+          && message instanceof StreamMessage.StreamBatch
+          && message.callId() == silentSubscription.callId()) {
+        resumeSilentSubscription(silentSubscription);
+      }
       if (message instanceof ControlMessage.MembershipUpdate update) {
         membershipVersion = Math.max(membershipVersion, update.membership().version());
         listener.onMembership(update.membership());
@@ -365,6 +400,10 @@ public final class StreamSubscriber {
 
     @Override
     public void onClose(Connection connection) {
+      if (silentSubscription != null && silentSubscription.link() == link) {
+        closeSilentSubscription();
+        return;
+      }
       closeLink(member);
       if (subscription != null && member.equals(source)) {
         switchToNextSource("closed");

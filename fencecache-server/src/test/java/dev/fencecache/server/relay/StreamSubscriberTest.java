@@ -88,6 +88,34 @@ class StreamSubscriberTest implements StreamListener {
     assertThat(position).isEqualTo(500);
   }
 
+  @Test
+  void continuesOnOldConnectionIfOnlySourceIsSilentAndAnswersNoNewOne() {
+    Member source = cluster.membership.getMembers(Role.RELAY).getFirst();
+    cluster.startRelay(source.id(), RelaySettings.DEFAULTS);
+    long historyId = cluster.group.getHead().historyId();
+    new StreamSubscriber(cluster.client, List.of(source), historyId, SlotSet.ALL, this);
+    cluster.runMillis(500);
+    cluster.network.setLinkBehavior(
+        new LinkBehavior() {
+          @Override
+          public int drawDeliveryCount(String senderId, String receiverId, Message message) {
+            return senderId.equals("client-1") && message instanceof StreamMessage.Subscribe
+                ? 0
+                : 1;
+          }
+        });
+
+    cluster.network.findProcess(source.id()).pause();
+    commitRowsSlowly(50);
+    cluster.network.findProcess(source.id()).resume();
+    commitRowsSlowly(10);
+    cluster.runMillis(200);
+
+    assertThat(cluster.getCount("client-1", "stream_failovers_total", "reason", "silent"))
+        .isPositive();
+    assertThat(recordPositions).isEqualTo(LongStream.rangeClosed(1, 60).boxed().toList());
+  }
+
   @Override
   public void onStreamStart(long start) {
     streamStarts.add(start);
