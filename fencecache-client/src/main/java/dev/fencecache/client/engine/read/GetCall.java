@@ -101,6 +101,7 @@ final class GetCall extends Call {
 
   @Override
   protected void onReply(Message reply) {
+    recordOutcome(/* failed= */ false);
     if (heldForStream) {
       reader.streamDelay.recordWait(reader.clock.readNanos() - sentAtNanos);
     }
@@ -139,7 +140,14 @@ final class GetCall extends Call {
 
   @Override
   protected void onError(RequestError error) {
+    recordOutcome(/* failed= */ true);
     read.handleGetFailure(error, /* forwarded= */ !peer.equals(target));
+  }
+
+  private void recordOutcome(boolean failed) {
+    if (!peer.equals(target)) {
+      reader.router.getBatcher().recordForwardedRead(failed);
+    }
   }
 
   @Override

@@ -65,6 +65,7 @@ final class OriginRead extends DeadlineQueue.Entry {
   private final Prober prober;
   private final Router router;
   private final ClientCounters counters;
+  private final PrimaryReadWindow primaryWindow;
   private final Clock clock;
   private final Callback<Result> callback;
   private final Key key;
@@ -88,6 +89,7 @@ final class OriginRead extends DeadlineQueue.Entry {
       Prober prober,
       Router router,
       ClientCounters counters,
+      PrimaryReadWindow primaryWindow,
       Key key,
       LogPosition floor,
       ReadPriority priority,
@@ -97,6 +99,7 @@ final class OriginRead extends DeadlineQueue.Entry {
     this.prober = prober;
     this.router = router;
     this.counters = counters;
+    this.primaryWindow = primaryWindow;
     this.callback = callback;
     this.clock = context.getClock();
     this.key = key;
@@ -188,14 +191,16 @@ final class OriginRead extends DeadlineQueue.Entry {
     if (primary == null) {
       return false;
     }
+    long nowNanos = clock.readNanos();
     if (priority != ReadPriority.HIGH
-        && primary.isInBackoff(clock.readNanos() + backoffReductionNanos)) {
+        && (primary.isInBackoff(nowNanos + backoffReductionNanos)
+            || (primaryWindow.isFull() && router.isPrimaryOverloaded(nowNanos)))) {
       counters.backoffRefusals.increment();
       overloadError = BACKOFF_ERROR;
       primaryRefused = true;
       return false;
     }
-    sendCall(new ReadCall(primary, null));
+    sendCall(new PrimaryCall(primary));
     return true;
   }
 
@@ -342,6 +347,35 @@ final class OriginRead extends DeadlineQueue.Entry {
         long nowNanos = clock.readNanos();
         long lagNanos = prober.getWindow().estimateLagNanos(position, nowNanos);
         replica.recordPosition(position, lagNanos, nowNanos);
+      }
+    }
+  }
+
+  /** A read that occupies the {@link PrimaryReadWindow}. */
+  private final class PrimaryCall extends ReadCall {
+    private boolean inWindow = true;
+
+    PrimaryCall(Peer primary) {
+      super(primary, null);
+      primaryWindow.startRead();
+    }
+
+    @Override
+    protected void onReply(Message message) {
+      leaveWindow(/* refused= */ false);
+      super.onReply(message);
+    }
+
+    @Override
+    protected void onError(RequestError error) {
+      leaveWindow(error.code() == ErrorCode.OVERLOADED && priority != ReadPriority.BACKGROUND);
+      super.onError(error);
+    }
+
+    private void leaveWindow(boolean refused) {
+      if (inWindow) {
+        inWindow = false;
+        primaryWindow.finishRead(refused);
       }
     }
   }

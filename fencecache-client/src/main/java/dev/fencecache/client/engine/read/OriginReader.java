@@ -23,6 +23,7 @@ public final class OriginReader {
   private final Prober prober;
   private final ClientCounters counters;
   private final NearCache nearCache;
+  private final PrimaryReadWindow primaryWindow = new PrimaryReadWindow();
 
   public OriginReader(
       NodeContext context,
@@ -45,7 +46,16 @@ public final class OriginReader {
   OriginRead createRead(
       Key key, LogPosition floor, ReadPriority priority, Callback<OriginRead.Result> callback) {
     return new OriginRead(
-        context, deadlines, prober, router, counters, key, floor, priority, callback);
+        context,
+        deadlines,
+        prober,
+        router,
+        counters,
+        primaryWindow,
+        key,
+        floor,
+        priority,
+        callback);
   }
 
   /** Starts the read of a {@link LeaseFill}. */

@@ -37,6 +37,12 @@ public final class ReadBatcher extends DeadlineQueue.Entry {
   /** A second hop adds packets and latency, so it needs a higher rate per forwarder. */
   private static final double MIN_FORWARDED_READS_PER_SECOND = 250;
 
+  // A forwarded read that misses is repeated directly. Above this share, that costs more packets
+  // than forwarding saves, and forwarding pauses.
+  private static final double MAX_FAILURE_SHARE = 0.25;
+  private static final double FAILURE_SAMPLE_WEIGHT = 1.0 / 128;
+  private static final long FORWARDING_PAUSE_NANOS = Duration.ofSeconds(5).toNanos();
+
   /** One read in this many is not forwarded, and so measures its node. */
   private static final int READS_PER_DIRECT_READ = 32;
 
@@ -55,12 +61,15 @@ public final class ReadBatcher extends DeadlineQueue.Entry {
   private int congestedIntervalCount;
   private long delayNanos;
   private boolean forwarding;
+  private double failureShare;
+  private long pauseEndNanos;
 
   ReadBatcher(NodeContext context, DeadlineQueue deadlines) {
     this.deadlines = deadlines;
     rowSeed = context.getRandom().nextInt(Integer.MAX_VALUE);
     batchedCounter = context.getMetrics().getCounter("batched_reads_total");
     intervalStartNanos = deadlines.clock.readNanos();
+    pauseEndNanos = intervalStartNanos;
   }
 
   void setNodes(Peer[] cacheNodes) {
@@ -90,6 +99,14 @@ public final class ReadBatcher extends DeadlineQueue.Entry {
         gridNodes[rowSeed % (gridNodes.length / columnCount) * columnCount + index % columnCount];
     forwarder.checkHealth();
     return forwarder.isResponsive() && !forwarder.mayLackDeletes() ? forwarder : target;
+  }
+
+  public void recordForwardedRead(boolean failed) {
+    failureShare += ((failed ? 1 : 0) - failureShare) * FAILURE_SAMPLE_WEIGHT;
+    if (failureShare > MAX_FAILURE_SHARE) {
+      failureShare = 0;
+      pauseEndNanos = deadlines.clock.readNanos() + FORWARDING_PAUSE_NANOS;
+    }
   }
 
   /** Sends the first attempt of a read for {@code target}: at once, unless nodes are congested. */
@@ -144,7 +161,9 @@ public final class ReadBatcher extends DeadlineQueue.Entry {
             && readsPerSecond >= MIN_FORWARDED_READS_PER_SECOND * columnCount;
     congestedIntervalCount = congested ? congestedIntervalCount + 1 : 0;
     boolean sparse = readsPerSecond < MIN_READS_PER_SECOND * gridNodes.length;
-    if (!congested) {
+    if (sparse && nowNanos - pauseEndNanos < 0) {
+      delayNanos = 0;
+    } else if (!congested) {
       delayNanos =
           Math.max(
               0,

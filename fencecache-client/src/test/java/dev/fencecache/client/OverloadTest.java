@@ -1,0 +1,112 @@
+package dev.fencecache.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.client.exception.OverloadedException;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.OriginMessage;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Reads arrive at a fixed rate, whatever happens to earlier ones. */
+class OverloadTest {
+  private static final int KEY_COUNT = 2000;
+  private static final long DEADLINE_NANOS = Duration.ofMillis(10).toNanos();
+
+  private final FakeCluster cluster = new FakeCluster();
+  private int sentCount;
+  private int onTimeCount;
+  private int promptRefusalCount;
+
+  @Test
+  void servesMostOfTheNodesCapacityOnTimeAndRefusesTheRestAtOnce() {
+    FenceCacheClient client = cluster.startClient();
+    sendReads(client, 2, 1000);
+    int capacityPerMillisecond = 2 * cluster.listNodes(Role.CACHE).size();
+    cluster.listNodes(Role.CACHE).forEach(node -> limitRate(node, Duration.ofNanos(500_000)));
+    sendReads(client, capacityPerMillisecond * 3 / 2, 2000);
+
+    sendReads(client, capacityPerMillisecond * 3 / 2, 4000);
+    assertThat(onTimeCount).isGreaterThan(4000 * capacityPerMillisecond * 7 / 10);
+    assertThat(promptRefusalCount).isGreaterThan(4000 * capacityPerMillisecond * 4 / 10);
+
+    sendReads(client, capacityPerMillisecond / 2, 300);
+    sendReads(client, capacityPerMillisecond / 2, 1000);
+    assertThat(promptRefusalCount).isZero();
+  }
+
+  @Test
+  void sendsFewReadsToAPrimaryThatRefusesSlowly() {
+    FenceCacheClient client = cluster.startClient();
+    var overload = new RequestError(ErrorCode.OVERLOADED, "at capacity", 25, null, null);
+    cluster
+        .listNodes(Role.REPLICA, Role.PRIMARY_GROUP)
+        .forEach(origin -> origin.refuseRequests(OriginMessage.ReadRequest.class, overload));
+    FakeNode primary = cluster.getNode(cluster.primaryId);
+    primary.replyDelay = Duration.ofMillis(300);
+    sendReads(client, 2, 1000);
+    primary.receivedMessages.clear();
+
+    sendReads(client, 2, 3000);
+
+    assertThat(primary.listReceived(OriginMessage.ReadRequest.class)).hasSizeBetween(1, 200);
+  }
+
+  @Test
+  void pausesForwardingWhileForwardedReadsMiss() {
+    IntStream.rangeClosed(6, 30).forEach(number -> cluster.addNode("cache-" + number, Role.CACHE));
+    FenceCacheClient client = cluster.startClient();
+    sendReads(client, 2, 1000);
+    for (FakeNode node : cluster.listNodes(Role.CACHE)) {
+      node.replyDelay = Duration.ofMillis(12);
+      node.refuseRequests(
+          CacheMessage.ForwardedGet.class, RequestError.of(ErrorCode.BEHIND, "no hit"));
+    }
+
+    sendReads(client, 2, 4000);
+
+    assertThat(cluster.listReceived(CacheMessage.ForwardedGet.class)).hasSizeBetween(1, 300);
+  }
+
+  /** Makes {@code node} answer in order, one message per {@code serviceTime}. */
+  private static void limitRate(FakeNode node, Duration serviceTime) {
+    long[] idleAtNanos = {node.process.getClock().readNanos()};
+    node.replyFilter =
+        reply -> {
+          long nowNanos = node.process.getClock().readNanos();
+          idleAtNanos[0] = Math.max(idleAtNanos[0], nowNanos) + serviceTime.toNanos();
+          node.replyDelay = Duration.ofNanos(idleAtNanos[0] - nowNanos);
+          return reply;
+        };
+  }
+
+  /** Resets the counts, and then reads the keys in turn. */
+  private void sendReads(FenceCacheClient client, int readsPerMillisecond, int millis) {
+    onTimeCount = 0;
+    promptRefusalCount = 0;
+    for (int step = 0; step < millis; step++) {
+      for (int count = 0; count < readsPerMillisecond; count++) {
+        sendRead(client);
+      }
+      cluster.advanceMillis(1);
+    }
+  }
+
+  private void sendRead(FenceCacheClient client) {
+    long startNanos = cluster.network.getNowNanos();
+    var unused =
+        client
+            .getAsync("key:" + sentCount++ % KEY_COUNT)
+            .whenComplete(
+                (result, error) -> {
+                  if (cluster.network.getNowNanos() - startNanos <= DEADLINE_NANOS) {
+                    onTimeCount += error == null ? 1 : 0;
+                    promptRefusalCount += error instanceof OverloadedException ? 1 : 0;
+                  }
+                });
+  }
+}
