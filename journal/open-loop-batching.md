@@ -42,6 +42,34 @@ From 2.4 million reads/s the generator's one thread was the limit: its own p99 l
 
 The first detector kept the delay for 32 measurement intervals whenever the rate did not fall. After a pause, or in a JVM that was still compiling, the measured rate was below even that of delayed callers, so a closed loop stayed delayed for seconds. In one noisy pair of `bench operations`, asynchronous reads fell from 98,000 to 75,000 a second. Trials now start at one interval and double, and a rate above the measured one ends them too. On a busy machine, where the rate varies too much, that was not enough: 35,000 against 112,000. So the client also ends the delay after three polls with no call in the second half of their interval. Side by side with the client before batching, one run then had 86,000 against 90,000 asynchronous reads a second, and 10,700 against 11,400 asynchronous commits. The results above precede these changes.
 
+## Stalls
+
+The detector failed where it was needed. A caller whose thread waits for a CPU looks like a closed loop, and each failed trial doubled the time without the delay. Longer trials now tolerate a stall that is caught up, a failure only halves the trial, and a poll without calls no longer counts as quiet. A model of the arrivals, ten seeds of 60 s:
+
+| Mean stall and time between stalls, ms | Independent calls delayed, 5,000/s: before, after | At 20,000/s | Throughput of 64 waiting callers at 4 ms |
+|---|---|---|---|
+| None | 96%, 96% | 97%, 97% | 99.8%, 99.8% |
+| 5, 20 | 68%, 96% | 28%, 93% | 96%, 93% |
+| 30, 200 | 42%, 91% | 54%, 78% | 96%, 94% |
+
+## The store's window was a regression
+
+With 20 ms, writes in `cache_restart` were 98.4% on time against 99.8%. The client's 5 ms also came on top of its older delay of up to 12 ms. The store is back at 10 ms; f9cf006c has the longer window, which saves 0.9 cores at scale 0.1. A polled commit now waits at most 4 ms, and only once. The median commit at 400,000 reads/s is 17 to 20 ms again.
+
+## A longer delay for reads
+
+Phases of 4 s within one run, at 2fb721dc on 32 vCPUs:
+
+| Load | 2 ms: cores, p99 ms, on time | 4 ms |
+|---|---|---|
+| The sale, 12 nodes, 400,000 reads/s | 15.9, 3.8, 99.998% | 12.6, 5.3, 99.996% |
+| 2.4 million reads/s | 22.4, 17.8, 96.0% | 22.1, 17.9, 95.5% |
+| The marketplace at scale 0.5 | 21.3, 11.4, 98.5% | 21.1, 12.1, 98.1% |
+
+It saves a fifth of the CPU only where CPU is plentiful, and takes a further fifth of the deadline. The delay stays at 2 ms.
+
+Polls are now at multiples of their interval, so that those of reads and commits share a wake-up. On one machine that also aligns the clients, which saved the nodes about 5% and changed no on-time share.
+
 ## What did not matter
 
 - **A wrong guess from a profile.** One compiled method had a fifth of a client's samples in `ListItr.next`, and in another run in `SubmissionQueue.submit`. The sampled addresses showed ordinary cache misses, led by the header and the entry of a session's table of floors. Those loads now overlap. That change was not timed by itself.

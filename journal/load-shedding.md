@@ -1,0 +1,56 @@
+# Overload of clients and cache nodes
+
+## Problem
+
+Above its highest rate the sale collapsed: 0.02% of reads were on time at 3.6 million a second, and the next phase still failed. `sale_capacity.json` at fe91e712 with TLS, 12 nodes and 12 clients on 32 vCPUs, one run. Threads are given as cores running + cores waiting in a run queue.
+
+| Reads/s | On time | Generator's p99 lateness, ms | Callers | Client loops | Node loops | Clients' collectors |
+|---|---|---|---|---|---|---|
+| 400,000 | 99.8% | 4 | 2.3 + 1.5 | 5.5 + 1.5 | 4.4 + 1.5 | 0.6 |
+| 1,800,000 | 69% | 64 | 6.2 + 6.4 | 7.5 + 3.8 | 4.1 + 4.6 | 2.1 |
+| 2,400,000 | 25% | 676 | 7.5 + 10.2 | 7.0 + 4.5 | 3.5 + 5.3 | 3.9 |
+| 3,600,000 | 0.02% | 2,020 | 7.4 + 11.9 | 5.9 + 4.7 | 2.7 + 3.8 | 4.9 |
+| Then 400,000 | 30% | 1,970 | 6.1 + 8.4 | 6.3 + 4.0 | 3.2 + 3.2 | 4.6 |
+
+The queue was in the callers, which waited for a CPU. Four effects each raised the cost of a read as the load rose:
+
+1. **The client refused almost nothing.** It accepted remote reads until its event loop was 250 ms behind. In a smaller run, 1.5% of requests were refused while 64% timed out unsent. So the loop, the nodes and the collector spent their CPU on answers that were already late.
+2. **The collector never paused.** Reads in progress survived collections, and the generator's heap did not grow with its rate.
+3. **Batching switched itself off** whenever a caller's thread stalled ([open-loop-batching.md](open-loop-batching.md#stalls)).
+4. **A refusal cost the generator more than an answer,** because `whenComplete` wraps it in an exception with a stack trace.
+
+Wrong guesses: the feed kept up (81% to 83% of keys stayed local), and hedges stayed within their budget.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Refuse behind any standing queue of a few milliseconds, as CoDel does | Not built. A caller with 5,000 reads in progress has such a queue and is not overloaded. |
+| Shorten the event loop's queue after it was 250 ms behind (909d2c45) | No gain. It sees neither the sockets nor the nodes, and one pause starts it. |
+| Newest first | Not built. With a fixed concurrency the oldest reads starve. |
+| Let the generator drop overdue requests | Not built. It would hide the client's behavior. |
+| A concurrency limit that follows latency, and ends after a second without a refusal | Failed. A cold start set it, the hypervisor kept the latency above the target, and so it refused nearly every remote read at 400,000 reads/s for good. |
+| The same, but it expires after 3 s and never halves the throughput | Chosen (`ConcurrencyLimiter`). Refusals go on only if the queue grows again without the limit. |
+
+Growth is what separates an overload from a burst, a pause, a slow network or a deep pipeline. The price is that the first limit needs 400 ms and a queue of 200 ms, and each later one 100 ms of late remote reads.
+
+Near hits, commits and probes are never shed. A shed read still gets a near entry that passes the freshness rule.
+
+## Result
+
+The four were fixed together, in 2fb721dc. One run each; the hypervisor took 0.2 to 5 cores.
+
+| Reads/s | Before: on time, writes on time | After | After, with four nodes |
+|---|---|---|---|
+| 2,400,000 | 25%, 11% | 84%, 96% | 79%, 92% |
+| 3,600,000 | 0.02%, 0% | 58%, 83% | 66%, 93% |
+| 4,800,000 | | | 42%, 70% |
+| Then 400,000 | 30%, 0% | 99.2%, 99.5% | 99.93%, 100% |
+
+About 2 million reads a second stay on time at any higher rate. The callers still wait for a CPU, which the client cannot see, so most of the excess is late and not refused.
+
+## A slow primary
+
+On separate machines, a primary whose origin was 750 ms behind still received 68,000 keys a second that it refused. A client backs off for 25 ms after a refusal, but sends freely until the first one arrives. `PrimaryReadWindow` bounds the reads in progress for a second after any refusal. In simulated time, with refusals after 300 ms, the primary received under 200 of 6,000 reads instead of 2,896. A backoff as long as the refused call took was not built, because it wastes capacity on a slow network.
+
+In the same runs, 20% to 66% of forwarded reads missed the zone's copy and were sent again. Forwarding now pauses above 25%, about where it stops saving packets. Neither change has run on separate machines.
