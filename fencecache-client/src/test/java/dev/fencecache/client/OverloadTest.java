@@ -96,17 +96,17 @@ class OverloadTest {
     }
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback only counts.
   private void sendRead(FenceCacheClient client) {
     long startNanos = cluster.network.getNowNanos();
-    var unused =
-        client
-            .getAsync("key:" + sentCount++ % KEY_COUNT)
-            .whenComplete(
-                (result, error) -> {
-                  if (cluster.network.getNowNanos() - startNanos <= DEADLINE_NANOS) {
-                    onTimeCount += error == null ? 1 : 0;
-                    promptRefusalCount += error instanceof OverloadedException ? 1 : 0;
-                  }
-                });
+    client
+        .getAsync("key:" + sentCount++ % KEY_COUNT)
+        .whenComplete(
+            (result, error) -> {
+              if (cluster.network.getNowNanos() - startNanos <= DEADLINE_NANOS) {
+                onTimeCount += error == null ? 1 : 0;
+                promptRefusalCount += error instanceof OverloadedException ? 1 : 0;
+              }
+            });
   }
 }

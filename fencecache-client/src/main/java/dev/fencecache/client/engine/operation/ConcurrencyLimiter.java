@@ -16,6 +16,7 @@ import java.util.Arrays;
  */
 final class ConcurrencyLimiter {
   static final int NO_LIMIT = Integer.MAX_VALUE;
+  static final long LIMIT_DURATION_NANOS = Duration.ofSeconds(3).toNanos();
 
   private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
   private static final int MIN_SAMPLE_COUNT = 8;
@@ -38,7 +39,6 @@ final class ConcurrencyLimiter {
   private static final double MIN_THROUGHPUT_SHARE = 0.5;
   private static final double DECREASE_FACTOR = 0.85;
   private static final double INCREASE_FACTOR = 1.1;
-  private static final long LIMIT_DURATION_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final long[] latencies = new long[MAX_SAMPLE_COUNT];
   private int sampleCount;
@@ -57,7 +57,7 @@ final class ConcurrencyLimiter {
 
   private int limit = NO_LIMIT;
   private long decreasedAtNanos;
-  private long expiresAtNanos;
+  private long expiredAtNanos;
 
   // The throughput when the limit began, per nanosecond, and the counts from which it follows.
   private double saturatedRate;
@@ -68,7 +68,7 @@ final class ConcurrencyLimiter {
     intervalStartNanos = nowNanos;
     grownAtNanos = nowNanos;
     queueStartNanos = nowNanos;
-    expiresAtNanos = nowNanos - RELAPSE_NANOS;
+    expiredAtNanos = nowNanos - RELAPSE_NANOS;
   }
 
   int getLimit() {
@@ -108,12 +108,11 @@ final class ConcurrencyLimiter {
     intervalStartNanos = nowNanos;
   }
 
-  /** Removes the limit if it is due, which must not depend on finished operations. */
+  /** Must be called {@link #LIMIT_DURATION_NANOS} after a limit has begun. */
   void expireLimit(long nowNanos) {
-    if (limit != NO_LIMIT && nowNanos - expiresAtNanos >= 0) {
-      limit = NO_LIMIT;
-      forgetQueue(nowNanos);
-    }
+    limit = NO_LIMIT;
+    expiredAtNanos = nowNanos;
+    forgetQueue(nowNanos);
   }
 
   private long computeMedianLatency() {
@@ -137,14 +136,13 @@ final class ConcurrencyLimiter {
     grownAtNanos = nowNanos;
     growthStepCount++;
     boolean overloaded =
-        nowNanos - expiresAtNanos < RELAPSE_NANOS
+        nowNanos - expiredAtNanos < RELAPSE_NANOS
             ? growthStepCount >= RELAPSE_GROWTH_STEP_COUNT
             : growthStepCount >= OVERLOAD_GROWTH_STEP_COUNT
                 && queueNanos >= OVERLOAD_QUEUE_NANOS
                 && peakCount >= MIN_OVERLOAD_COUNT;
     if (overloaded) {
       saturatedRate = (double) queueFinishedCount / (double) (nowNanos - queueStartNanos);
-      expiresAtNanos = nowNanos + LIMIT_DURATION_NANOS;
       decreaseLimit(saturatedRate * (double) (baseLatencyNanos + TARGET_QUEUE_NANOS), nowNanos);
     }
   }

@@ -103,12 +103,25 @@ public final class OperationScheduler {
 
   void recordFinish(Operation operation) {
     if (operation.isSheddable() && limiter.recordFinish(unfinishedCount)) {
-      limiter.recordLatency(
-          operation.startedAtNanos, deadlines.clock.readNanos(), queue.getRefusalCount());
-      queue.setConcurrencyLimit(limiter.getLimit());
+      updateLimit(operation);
     }
     unfinishedCount--;
     queue.releaseWeight(operation.getWeight());
+  }
+
+  private void updateLimit(Operation finished) {
+    boolean wasShedding = isShedding();
+    limiter.recordLatency(
+        finished.startedAtNanos, deadlines.clock.readNanos(), queue.getRefusalCount());
+    queue.setConcurrencyLimit(limiter.getLimit());
+    if (isShedding() && !wasShedding) {
+      context.schedule(ConcurrencyLimiter.LIMIT_DURATION_NANOS, this::expireLimit);
+    }
+  }
+
+  private void expireLimit() {
+    limiter.expireLimit(deadlines.clock.readNanos());
+    queue.setConcurrencyLimit(limiter.getLimit());
   }
 
   /**
@@ -174,10 +187,6 @@ public final class OperationScheduler {
   }
 
   private void takeOperations() {
-    if (isShedding()) {
-      limiter.expireLimit(deadlines.clock.readNanos());
-      queue.setConcurrencyLimit(limiter.getLimit());
-    }
     if (detector != null) {
       schedulePoll(detector);
     }

@@ -19,6 +19,7 @@ class ConcurrencyLimiterTest {
   private final ConcurrencyLimiter limiter = new ConcurrencyLimiter(0);
   private final ArrayDeque<Long> startTimes = new ArrayDeque<>();
   private long nowNanos;
+  private long unlimitedAtNanos;
   private long minLatencyNanos = NANOS_PER_MILLISECOND;
   private long refusalCount;
   private int onTimeCount;
@@ -84,7 +85,12 @@ class ConcurrencyLimiterTest {
 
   private void runMillis(int millis, IntSupplier arrivals) {
     for (int step = 0; step < millis; step++) {
-      limiter.expireLimit(nowNanos);
+      if (limiter.getLimit() == ConcurrencyLimiter.NO_LIMIT) {
+        unlimitedAtNanos = nowNanos;
+      } else if (nowNanos - unlimitedAtNanos > ConcurrencyLimiter.LIMIT_DURATION_NANOS) {
+        limiter.expireLimit(nowNanos);
+        unlimitedAtNanos = nowNanos;
+      }
       for (int count = arrivals.getAsInt(); count > 0; count--) {
         if (startTimes.size() < Math.min(MAX_UNFINISHED_COUNT, limiter.getLimit())) {
           startTimes.add(nowNanos);
