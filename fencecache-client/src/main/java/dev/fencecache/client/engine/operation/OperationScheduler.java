@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class OperationScheduler {
   private static final int CHUNK_SIZE = 256;
   private static final int MIN_CALLS_PER_POLL = 4;
+  private static final int MIN_POLLS_PER_TIMEOUT = 4;
   private static final int MAX_QUIET_POLL_COUNT = 3;
   private static final int MIN_PIPELINED_COUNT = 32;
   private static final int REPLIES_PER_QUEUE_CHECK = 8;
@@ -74,7 +75,7 @@ public final class OperationScheduler {
               new OpenLoopDetector(
                   MIN_CALLS_PER_POLL * 1e9 / (double) pollIntervalNanos,
                   deadlines.clock.readNanos());
-          queue.allowDelay(condition);
+          queue.allowDelay(condition, MIN_POLLS_PER_TIMEOUT * pollIntervalNanos);
         });
   }
 

@@ -33,6 +33,7 @@ public final class SubmissionQueue {
   private volatile boolean saturated;
   private volatile int concurrencyLimit = ConcurrencyLimiter.NO_LIMIT;
   private volatile BooleanSupplier callerMayWait = () -> false;
+  private volatile long minDelayedTimeoutNanos;
   private volatile boolean polled;
   // The calls that could have waited for a poll, less those whose caller then blocked.
   private final AtomicInteger delayableCallCount = new AtomicInteger();
@@ -49,7 +50,7 @@ public final class SubmissionQueue {
   public void submit(List<? extends Operation> batch) {
     String refusal = tryAddOperations(batch);
     if (refusal == null) {
-      boolean delayable = callerMayWait.getAsBoolean();
+      boolean delayable = callerMayWait.getAsBoolean() && haveLongTimeouts(batch);
       if (delayable) {
         delayableCallCount.incrementAndGet();
       }
@@ -68,8 +69,12 @@ public final class SubmissionQueue {
     }
   }
 
-  /** Lets operations wait for a poll if {@code condition} holds on the thread that submits them. */
-  public void allowDelay(BooleanSupplier condition) {
+  /**
+   * Lets operations with at least {@code minTimeoutNanos} wait for a poll, if {@code condition}
+   * holds on the thread that submits them.
+   */
+  void allowDelay(BooleanSupplier condition, long minTimeoutNanos) {
+    minDelayedTimeoutNanos = minTimeoutNanos;
     callerMayWait = condition;
   }
 
@@ -159,6 +164,15 @@ public final class SubmissionQueue {
     operations.addAll(batch);
     submittedWeight += weight;
     return null;
+  }
+
+  private boolean haveLongTimeouts(List<? extends Operation> batch) {
+    for (Operation operation : batch) {
+      if (operation.getDeadlineNanos() - operation.startedAtNanos < minDelayedTimeoutNanos) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void wakeEventLoop() {

@@ -36,6 +36,7 @@ class OperationSchedulerTest {
   private final SessionState session = new SessionState(prober.getWindow(), 1);
   private final Set<Long> startTimes = new HashSet<>();
   private boolean callerMayWait = true;
+  private long timeoutNanos;
   private int waitingCount;
   private long maxWaitNanos;
 
@@ -73,6 +74,16 @@ class OperationSchedulerTest {
     submitCalls(1000, () -> {});
 
     assertThat(startTimes).hasSize(1000);
+    assertThat(maxWaitNanos).isZero();
+  }
+
+  @Test
+  void startsACallAtOnceIfItsTimeoutIsShort() {
+    timeoutNanos = MAX_DELAY.toNanos();
+
+    submitCalls(10, () -> {});
+
+    assertThat(startTimes).hasSize(10);
     assertThat(maxWaitNanos).isZero();
   }
 
@@ -139,7 +150,7 @@ class OperationSchedulerTest {
           OperationSchedulerTest.this.scheduler,
           OperationSchedulerTest.this.session,
           startedAtNanos,
-          0);
+          timeoutNanos);
     }
 
     @Override
