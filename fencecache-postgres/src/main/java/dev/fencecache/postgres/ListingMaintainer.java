@@ -44,6 +44,7 @@ final class ListingMaintainer {
     workersByPrefix.values().removeIf(ListingWorker::isUnused);
     listings.pendingPrefixes().forEach(prefix -> getWorker(prefix).onPendingChanges());
     listings.behindPrefixes().forEach(prefix -> getWorker(prefix).onBehind());
+    List.copyOf(workersByPrefix.values()).forEach(ListingWorker::releaseLateWaiters);
   }
 
   /**
@@ -95,7 +96,9 @@ final class ListingMaintainer {
 
   private ListingWorker getWorker(String prefix) {
     return workersByPrefix.computeIfAbsent(
-        prefix, _ -> new ListingWorker(context, executor, awaitedLimiter, behindLimiter, prefix));
+        prefix,
+        _ ->
+            new ListingWorker(context, executor, sequencer, awaitedLimiter, behindLimiter, prefix));
   }
 
   /** Alternates steps and rounds until a round finds no listing pending that has had no step. */

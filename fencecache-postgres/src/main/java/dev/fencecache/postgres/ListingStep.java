@@ -68,7 +68,7 @@ final class ListingStep {
     this.chunkSize = chunkSize;
   }
 
-  /** Suspends an awaited listing, or stores why one that is behind does not catch up. */
+  /** Stores why a listing that is behind does not catch up. */
   static List<Row> reportProblem(Connection connection, String prefix, String problem)
       throws SQLException {
     return Sql.queryRows(connection, PROBLEM_SQL, prefix, problem);

@@ -39,6 +39,7 @@ final class ListingWorker {
 
   private final NodeContext context;
   private final SqlExecutor executor;
+  private final Sequencer sequencer;
   private final TaskLimiter awaitedLimiter;
   private final TaskLimiter behindLimiter;
   private final String prefix;
@@ -49,17 +50,18 @@ final class ListingWorker {
   private int chunkSize = FIRST_CHUNK_SIZE;
   private boolean isRunning;
   private boolean isBehind;
-  private boolean isSuspending;
   private String lastProblem = "";
 
   ListingWorker(
       NodeContext context,
       SqlExecutor executor,
+      Sequencer sequencer,
       TaskLimiter awaitedLimiter,
       TaskLimiter behindLimiter,
       String prefix) {
     this.context = context;
     this.executor = executor;
+    this.sequencer = sequencer;
     this.awaitedLimiter = awaitedLimiter;
     this.behindLimiter = behindLimiter;
     this.prefix = prefix;
@@ -73,8 +75,7 @@ final class ListingWorker {
   /** Rounds are not skipped while a listing is pending, so this also notices a late step. */
   void onPendingChanges() {
     isBehind = false;
-    if (!waiters.isEmpty()
-        && context.getClock().readNanos() - waiters.getFirst().deadlineNanos > 0) {
+    if (hasLateWaiter()) {
       suspendListing("its update exceeded timeout_ms=" + MAX_WAIT.toMillis());
     }
     startStepIfDue();
@@ -86,7 +87,14 @@ final class ListingWorker {
     startStepIfDue();
   }
 
-  /** Calls {@code handler} after a step that starts after this call, or after a suspension. */
+  /** An earlier step can have left no change, while the awaited one lacks a connection. */
+  void releaseLateWaiters() {
+    if (hasLateWaiter()) {
+      releaseWaiters(Long.MAX_VALUE, LogPosition.NO_HISTORY);
+    }
+  }
+
+  /** Calls {@code handler} after a step that starts after this call, or once that is late. */
   void awaitStep(boolean isOverdue, LongConsumer handler) {
     long deadlineNanos = context.getClock().readNanos() + MAX_WAIT.toNanos();
     waiters.add(new Waiter(stepNumber + 1, deadlineNanos, handler));
@@ -95,6 +103,11 @@ final class ListingWorker {
     } else {
       startStep();
     }
+  }
+
+  private boolean hasLateWaiter() {
+    return !waiters.isEmpty()
+        && context.getClock().readNanos() - waiters.getFirst().deadlineNanos > 0;
   }
 
   private void startStepIfDue() {
@@ -167,9 +180,16 @@ final class ListingWorker {
       chunkSize = Math.max(MIN_CHUNK_SIZE, chunkSize / 8);
     }
     // A too large change needs no delay, and is applied in chunks.
-    Duration delay = Sql.hasState(exception, "54000") ? STEP_INTERVAL : RETRY_DELAY;
+    Duration delay = Sql.hasState(exception, "54000") && !isBehind ? STEP_INTERVAL : RETRY_DELAY;
+    if (isBehind) {
+      executor.submitTask(
+          connection -> ListingStep.reportProblem(connection, prefix, problem),
+          _ -> endStep(LogPosition.NO_HISTORY, delay),
+          _ -> endStep(LogPosition.NO_HISTORY, delay));
+      return;
+    }
     // A lost connection, or a migration that the next round records, need not be the listing's end.
-    if (isBehind || !Sql.hasState(exception, "08", "57P", "55006")) {
+    if (!Sql.hasState(exception, "08", "57P", "55006")) {
       suspendListing(problem);
     }
     endStep(LogPosition.NO_HISTORY, delay);
@@ -178,29 +198,16 @@ final class ListingWorker {
   private void endStep(long historyId, Duration interval) {
     isRunning = false;
     nextStepNanos = stepStartNanos + interval.toNanos();
-    if (!isSuspending) {
-      releaseWaiters(stepNumber, historyId);
-      if (!waiters.isEmpty()) {
-        startStep();
-      }
+    releaseWaiters(stepNumber, historyId);
+    if (!waiters.isEmpty()) {
+      startStep();
     }
   }
 
   /** The waiters' next round finds out whether this has succeeded. */
   private void suspendListing(String cause) {
-    if (isSuspending) {
-      return;
-    }
-    isSuspending = true;
-    Runnable completion =
-        () -> {
-          isSuspending = false;
-          releaseWaiters(Long.MAX_VALUE, LogPosition.NO_HISTORY);
-        };
-    executor.submitTask(
-        connection -> ListingStep.reportProblem(connection, prefix, cause),
-        _ -> completion.run(),
-        _ -> completion.run());
+    sequencer.suspendListing(prefix, cause);
+    releaseWaiters(Long.MAX_VALUE, LogPosition.NO_HISTORY);
   }
 
   private void releaseWaiters(long lastStepNumber, long historyId) {

@@ -14,7 +14,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -62,6 +64,10 @@ final class Sequencer {
           "SELECT *, fencecache.get_idle_state() AS idle_state FROM (%s) server"
               .formatted(PrimaryStatus.QUERY),
           "lock_timeout=1s");
+
+  private static final String SUSPEND_SQL =
+      Sql.wrapInTransaction(
+          "SELECT fencecache.suspend_listing(?, ?)", "lock_timeout=1s", "synchronous_commit=off");
 
   private static final int MAX_HARMLESS_ID_COUNT = 32;
 
@@ -124,6 +130,7 @@ final class Sequencer {
   private final ArrayDeque<String> harmlessIds = new ArrayDeque<>();
 
   private OutdatedListings outdatedListings = new OutdatedListings(List.of(), List.of());
+  private final Map<String, String> suspensionCausesByPrefix = new HashMap<>();
   private boolean wasRoundSkipped;
   private boolean isRoundPending;
   private long roundNumber;
@@ -142,6 +149,14 @@ final class Sequencer {
 
   OutdatedListings getOutdatedListings() {
     return outdatedListings;
+  }
+
+  /**
+   * Makes the next round treat a listing as behind. This uses the round's connection, because a
+   * full pool can be what keeps the listing's steps from running.
+   */
+  void suspendListing(String prefix, String cause) {
+    suspensionCausesByPrefix.putIfAbsent(prefix, cause);
   }
 
   /** Returns whether the last round found that no transaction had ended since the previous one. */
@@ -238,15 +253,21 @@ final class Sequencer {
     Cursor cursor = log.getCursor();
     boolean maySkip = isIdle;
     String knownState = idleState;
+    Map<String, String> suspensions = Map.copyOf(suspensionCausesByPrefix);
+    suspensionCausesByPrefix.clear();
     String ids =
         !waiters.isEmpty() && waiters.stream().allMatch(Waiter::isReceipt)
             ? formatHarmlessIds()
             : "{}";
     executor.submitTask(
-        connection ->
-            maySkip
-                ? runRoundIfNeeded(connection, knownHead, cursor, knownState)
-                : runRound(connection, knownHead, cursor, null, ids),
+        connection -> {
+          for (var suspension : suspensions.entrySet()) {
+            Sql.runStatements(connection, SUSPEND_SQL, suspension.getKey(), suspension.getValue());
+          }
+          return maySkip
+              ? runRoundIfNeeded(connection, knownHead, cursor, knownState)
+              : runRound(connection, knownHead, cursor, null, ids);
+        },
         /* isProbeTask= */ true,
         this::finishRound,
         this::failRound);

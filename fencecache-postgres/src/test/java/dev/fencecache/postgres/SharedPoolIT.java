@@ -1,5 +1,6 @@
 package dev.fencecache.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.LogPosition;
@@ -7,6 +8,8 @@ import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.schema.Installer;
+import dev.fencecache.postgres.schema.ViewFile;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +36,31 @@ class SharedPoolIT extends PostgresFixture {
   @Test
   void answersProbesWhileApplicationFillsPool() throws Exception {
     startWithReservation();
+    LogPosition start = fillPool();
+
+    runSql("DELETE FROM product WHERE id = 1");
+    assertThat(origin.listInvalidations(start)).containsExactly("product:1");
+  }
+
+  @Test
+  void suspendsListingWhileApplicationFillsPool() throws Exception {
+    String views = "{\"views\": {\"menu\": {\"table\": \"product\", \"list\": true, \"key\": []}}}";
+    new Installer(connection).installViews(ViewFile.parseViews(views.getBytes(UTF_8)));
+    startWithReservation();
+    TestOrigin.waitUntil(
+        () ->
+            queryLong(connection, "SELECT count(*) FROM fencecache.listing WHERE state = 'current'")
+                == 1);
+    LogPosition start = fillPool();
+
+    runSql("DELETE FROM product WHERE id = 1");
+    assertThat(origin.listInvalidations(start))
+        .contains("product:1")
+        .containsAnyOf("menu:", "menu:*");
+  }
+
+  /** Returns a position from before the pool was full. */
+  private LogPosition fillPool() throws Exception {
     runSql("CREATE TABLE seller ()");
     beginTransaction("LOCK seller");
     var sessions = new ArrayList<Connection>();
@@ -50,9 +78,7 @@ class SharedPoolIT extends PostgresFixture {
             queryLong(connection, "SELECT count(*) FROM pg_locks WHERE NOT granted")
                 >= TestPooler.POOL_SIZE - 1);
     runProbes();
-
-    runSql("DELETE FROM product WHERE id = 1");
-    assertThat(origin.listInvalidations(start)).containsExactly("product:1");
+    return start;
   }
 
   @Test

@@ -262,13 +262,17 @@ LANGUAGE sql AS $$
   SELECT count(*) = chunk_size FROM deleted
 $$;
 
--- Makes the next round treat an awaited listing as behind, and otherwise stores why a step failed. A
--- rebuild replaces the changes if they would otherwise fill the disk.
+-- Makes the next round treat an awaited listing as behind.
+CREATE OR REPLACE FUNCTION fencecache.suspend_listing(prefix text, cause text) RETURNS void LANGUAGE sql AS $$
+  INSERT INTO fencecache.listing_change
+  SELECT '0', 1, prefix, cause FROM fencecache.listing WHERE key_prefix = prefix AND fencecache.is_awaited(state)
+$$;
+
+-- Stores why a listing that is behind does not catch up. A rebuild replaces the changes if they would
+-- otherwise fill the disk.
 CREATE OR REPLACE FUNCTION fencecache.record_listing_problem(prefix text, message text) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-  INSERT INTO fencecache.listing_change
-  SELECT '0', 1, prefix, message FROM fencecache.listing WHERE key_prefix = prefix AND fencecache.is_awaited(state);
   PERFORM FROM fencecache.listing
     WHERE key_prefix = prefix AND NOT fencecache.is_awaited(state) FOR UPDATE SKIP LOCKED;
   IF FOUND THEN
