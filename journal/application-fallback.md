@@ -20,8 +20,10 @@ A test compares 38 keys of nine views with an origin's bytes, in a session with 
 
 A value from the primary has no position. The next read of the cache could be older, so the session treats a fallback like a write in SQL, and probes first. Only a user who already has cookies gets the marker. Otherwise an outage would also make every response uncacheable for a CDN.
 
-The read takes its own connection. The caller's transaction can have an old snapshot or uncommitted rows.
+The read takes its own connection. The caller's transaction can have an old snapshot or uncommitted rows. It does so on another thread: behind a `TransactionAwareDataSourceProxy`, the first version got the caller's connection and committed that transaction when it turned on auto-commit.
+
+The first version also read each part of a view in a snapshot of its own, so a row that was deleted in between became a `null` reference. Now all tables that the keys can reach are locked, and one snapshot follows. The reverse order would show a rewritten table as empty, which is why the transaction is `READ COMMITTED` at any default.
 
 ## Not waiting for each timeout
 
-After one read has failed, the others go straight to the database until a probe succeeds. Each of them starts a probe if none is running, so there is no timer.
+A failed read starts a probe. If that fails too, the other reads go straight to the database until a probe succeeds. Each of them starts one if none is running, so there is no timer. At first one failed read sufficed, and so one locked table sent the hits of all others to the limited fallback.

@@ -28,3 +28,27 @@ def test_shop_starts_and_serves_while_the_cache_is_down(directory: Path, databas
                 seller.fetch_number("/count")
             cluster.run_command("up")
             assert wait_until(lambda: seller.fetch_number("/count"), "the cache answers") == 1
+
+
+def test_fallback_affects_no_other_read_and_no_transaction(
+    directory: Path, database: Database, cluster: Cluster
+) -> None:
+    database.run_sql("""
+        CREATE TABLE product (id int PRIMARY KEY, edit_count int); INSERT INTO product VALUES (1, 0);
+        CREATE TABLE seller (id int PRIMARY KEY)""")
+    cluster.run_command("postgres", "install", "--url", database.url, "--table", "seller")
+    database.serve_table("product", cluster)
+    database.run_sql("ALTER TABLE seller DISABLE TRIGGER fencecache_record_write")
+
+    with run_shop("TransactionalShop", directory, database, cluster, OPTION, timeout_s=10) as shop_url:
+        # The fallback has no capacity, and the cache serves every table but seller.
+        with database.open_session() as session, session.transaction():
+            session.execute("SELECT fencecache.read_values('{}', 1)")
+            for _ in range(20):
+                assert Browser(shop_url).fetch_number("/count-after?key=seller:1") == 0
+
+        cluster.run_command("down")
+        database.run_sql("UPDATE product SET edit_count = 1")
+        wait_until(lambda: Browser(shop_url).fetch_number("/count") == 1, "the fallback answers")
+        assert Browser(shop_url).fetch_number("/aborted-edit") == 1
+    assert database.run_sql("SELECT edit_count FROM product") == [(1,)]

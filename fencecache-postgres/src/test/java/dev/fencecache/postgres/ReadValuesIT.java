@@ -10,7 +10,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The function with which applications compute values while the cache is unavailable. */
 class ReadValuesIT extends ListingFixture {
@@ -58,6 +61,30 @@ class ReadValuesIT extends ListingFixture {
           .isEqualTo(readExpanded(origin, keys.get(index)));
     }
     assertThat(values.getFirst()).contains("Acme", "Sale");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UPDATE product SET seller_id = 2; DELETE FROM seller WHERE id = 1 | {"id":44,"title":"Rug","seller":{"name":"Bee"},"variants":[]}
+          ALTER TABLE seller ALTER name TYPE text USING upper(name) | {"id":44,"title":"Rug","seller":{"name":"ACME"},"variants":[]}
+          """)
+  void readsAllPartsInOneSnapshotAfterTheirLocks(String change, String expectedValue)
+      throws Exception {
+    runSql("INSERT INTO seller VALUES (2, 'Bee')");
+    installViews(CATALOG_VIEWS);
+    runSql("ALTER FUNCTION fencecache.read_values SET lock_timeout = 0");
+    Connection writer = beginTransaction("LOCK seller;" + change);
+    Connection application = openSession();
+    var read = new FutureTask<>(() -> readValues(application, List.of("page:44"), 1));
+    Thread.startVirtualThread(read);
+    waitForBlockedSession();
+
+    writer.commit();
+
+    assertThat(read.get()).containsExactly(expectedValue);
   }
 
   @Test

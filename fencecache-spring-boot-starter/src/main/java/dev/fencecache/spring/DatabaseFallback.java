@@ -15,6 +15,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -22,11 +26,12 @@ import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads values from the PostgreSQL primary while the cache is unavailable. After one read has found
- * it so, the others do not wait for their timeout until a probe has succeeded. Thread-safe.
+ * Reads values from the PostgreSQL primary while the cache is unavailable. After a probe has
+ * failed, reads do not wait for their timeout until one has succeeded. Thread-safe.
  */
 final class DatabaseFallback {
-  private static final String QUERY = "SELECT * FROM fencecache.read_values(?, ?)";
+  private static final String QUERY =
+      "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SELECT * FROM fencecache.read_values(?, ?)";
   private static final int QUERY_TIMEOUT_SECONDS = 3;
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final String INVALID_KEY_STATE = "22023";
@@ -38,6 +43,7 @@ final class DatabaseFallback {
 
   // The database enforces the limit. This keeps the excess from waiting for a connection.
   private final Semaphore readPermits;
+  private final Executor threads = Executors.newCachedThreadPool(DatabaseFallback::createThread);
   private final AtomicBoolean isProbing = new AtomicBoolean();
   private volatile boolean isCacheUnavailable;
 
@@ -51,26 +57,35 @@ final class DatabaseFallback {
   /** Returns the result of {@code cacheRead}, or else each key's current value. */
   List<byte @Nullable []> readValues(
       List<String> keys, UserSession session, Supplier<List<byte @Nullable []>> cacheRead) {
-    if (!isCacheUnavailable) {
+    if (isCacheUnavailable) {
+      startProbe();
+    } else {
       try {
         return cacheRead.get();
       } catch (UnavailableException | FreshnessUnprovenException e) {
-        isCacheUnavailable = true;
+        // The cause can be limited to these keys, as with a locked table.
+        startProbe();
       }
     }
-    startProbe();
     if (!readPermits.tryAcquire()) {
       throw createOverload();
     }
     try {
-      List<byte @Nullable []> values = queryValues(keys);
+      List<byte @Nullable []> values =
+          CompletableFuture.supplyAsync(() -> queryValues(keys), threads).join();
       session.recordDatabaseRead();
       return values;
-    } catch (SQLException e) {
-      throw translateFailure(e);
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
     } finally {
       readPermits.release();
     }
+  }
+
+  private static Thread createThread(Runnable task) {
+    var thread = new Thread(null, task, "fencecache-fallback", 0, /* inheritThreadLocals= */ false);
+    thread.setDaemon(true);
+    return thread;
   }
 
   private void startProbe() {
@@ -81,35 +96,38 @@ final class DatabaseFallback {
               .observeDatabaseCommitsAsync()
               .whenComplete(
                   (result, error) -> {
-                    if (error == null) {
-                      isCacheUnavailable = false;
-                    }
+                    isCacheUnavailable = error != null;
                     isProbing.set(false);
                   });
     }
   }
 
-  /** The caller's own transaction could have an old snapshot or uncommitted writes. */
-  private List<byte @Nullable []> queryValues(List<String> keys) throws SQLException {
+  /** Runs on another thread, because a data source can return the calling thread's transaction. */
+  private List<byte @Nullable []> queryValues(List<String> keys) {
     try (Connection recorded = dataSource.getConnection()) {
       var connection =
           (Connection) Objects.requireNonNull(RecordingConnection.unwrapProxy(recorded));
       boolean wasAutoCommit = connection.getAutoCommit();
-      connection.setAutoCommit(true);
+      connection.setAutoCommit(false);
       try (PreparedStatement statement = connection.prepareStatement(QUERY)) {
         statement.setQueryTimeout(QUERY_TIMEOUT_SECONDS);
         statement.setArray(1, connection.createArrayOf("text", keys.toArray()));
         statement.setInt(2, maxReadCount);
         var values = new ArrayList<byte @Nullable []>();
-        try (ResultSet rows = statement.executeQuery()) {
+        statement.execute();
+        statement.getMoreResults();
+        try (ResultSet rows = statement.getResultSet()) {
           while (rows.next()) {
             values.add(rows.getBytes(1));
           }
         }
         return values;
       } finally {
+        connection.rollback();
         connection.setAutoCommit(wasAutoCommit);
       }
+    } catch (SQLException e) {
+      throw translateFailure(e);
     }
   }
 

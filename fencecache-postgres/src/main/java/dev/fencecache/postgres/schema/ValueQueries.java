@@ -3,6 +3,7 @@ package dev.fencecache.postgres.schema;
 import static dev.fencecache.postgres.jdbc.Sql.quoteLiteral;
 
 import dev.fencecache.postgres.jdbc.Sql;
+import java.util.List;
 
 /** Generates the rows of {@code fencecache.value_query}, whose SQL reads only the user's tables. */
 final class ValueQueries {
@@ -22,7 +23,7 @@ final class ValueQueries {
             ? createJoinedValue(view, view.listing())
             : definition.createValueExpression();
     return deleteQuery(definition)
-        + "INSERT INTO fencecache.value_query VALUES (%s, %s, %s, %s);\n"
+        + "INSERT INTO fencecache.value_query VALUES (%s, %s, %s, %s, %s::text[]);\n"
             .formatted(
                 quoteLiteral(definition.keyPrefix()),
                 quoteLiteral(
@@ -32,7 +33,16 @@ final class ValueQueries {
                             createKeyTest(definition.key(), paging != null),
                             source)),
                 quoteLiteral("SELECT " + value + " FROM " + source),
-                definition instanceof CachedView view && view.hasTemplates());
+                definition instanceof CachedView view && view.hasTemplates(),
+                Scripts.quoteArray(listReferencedPrefixes(definition)));
+  }
+
+  private static List<String> listReferencedPrefixes(Definition definition) {
+    return definition instanceof CachedView view
+        ? view.listAllReferences().stream()
+            .map(reference -> CachedView.toKeyPrefix(reference.viewName()))
+            .toList()
+        : List.of();
   }
 
   static String deleteQuery(Definition definition) {

@@ -1,6 +1,7 @@
 -- Lets an application compute values without the cache, with its own role's privileges.
 
-CREATE OR REPLACE FUNCTION fencecache.expand_value(key text) RETURNS bytea LANGUAGE plpgsql AS $$
+-- It is STABLE so that all parts have the caller's snapshot.
+CREATE OR REPLACE FUNCTION fencecache.expand_value(key text) RETURNS bytea LANGUAGE plpgsql STABLE AS $$
 DECLARE
   delimiter_byte CONSTANT bytea := decode('00', 'hex');
   stored fencecache.value_query;
@@ -24,7 +25,6 @@ BEGIN
   IF is_canonical IS NOT TRUE THEN
     RETURN NULL;
   END IF;
-  PERFORM fencecache.load_indexes(stored.key_prefix);
   EXECUTE stored.query INTO remainder USING primary_key;
   -- A reference is its key between two NUL bytes.
   WHILE stored.has_references AND position(delimiter_byte IN remainder) > 0 LOOP
@@ -37,7 +37,8 @@ BEGIN
   RETURN expanded || remainder;
 END $$;
 
--- Returns each key's value as the cache does, or NULL for "no such row". It needs a transaction of its own.
+-- Returns each key's value as the cache does, or NULL for "no such row". It needs a transaction of its own,
+-- with READ COMMITTED.
 -- At most max_reader_count calls run at a time, together with the reads of the Django package, which takes
 -- the same locks.
 CREATE OR REPLACE FUNCTION fencecache.read_values(keys text[], max_reader_count integer) RETURNS SETOF bytea
@@ -52,5 +53,11 @@ BEGIN
   IF NOT FOUND THEN
     RAISE configuration_limit_exceeded USING MESSAGE = format('max_reader_count=%s reads are running', max_reader_count);
   END IF;
+  -- The locks precede the snapshot, in which a table that was rewritten later would be empty.
+  PERFORM fencecache.load_indexes(prefix) FROM (
+    WITH RECURSIVE used (prefix) AS (
+      SELECT key_prefix FROM fencecache.value_query WHERE EXISTS (SELECT FROM unnest(keys) key WHERE starts_with(key, key_prefix))
+      UNION SELECT unnest(referenced_prefixes) FROM used JOIN fencecache.value_query ON key_prefix = prefix)
+    TABLE used) used;
   RETURN QUERY SELECT fencecache.expand_value(key) FROM unnest(keys) key;
 END $$;
