@@ -89,6 +89,12 @@ final class NearEntry {
     return keyHashCode + (stream == null ? 0 : 1);
   }
 
+  /** The same for its stream, which the event loop writes to on every tick. */
+  int loadStream() {
+    NearStream attached = stream;
+    return attached == null ? 0 : (int) attached.getPosition();
+  }
+
   /** Loads the start of the value into the processor's cache; the result is arbitrary. */
   int loadValueStart() {
     return loadStart(value);

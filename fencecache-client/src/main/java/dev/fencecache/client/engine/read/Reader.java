@@ -114,6 +114,8 @@ public final class Reader {
       Predicate<FreshAnswer> consumer) {
     if (keys.size() > 1) {
       nearCache.prefetcher.prefetchKeys(session, keys);
+    } else if (!keys.isEmpty()) {
+      nearCache.prefetcher.prefetchKey(session, keys.get(0));
     }
     long nowNanos = clock.readNanos();
     long nowWallMillis = clock.readWallMillis();
