@@ -1,4 +1,4 @@
-"""Compares a gateway with Valkey and with nginx's cache, each on the same three CPUs.
+"""Compares a gateway with Valkey, nginx's cache and a constant reply in C, each on the same three CPUs.
 
 64 connections read random keys of 1 KiB with a credential: "near" from 8,000 keys that fit the
 gateway's near cache of 16 MiB, and "remote" from 200,000. A gateway's CPU time includes its cache
@@ -79,7 +79,7 @@ def start_process(*command: object) -> Iterator[int]:
 
 
 @contextmanager
-def start_gateway(name: str, cluster: Cluster, tls: bool) -> Iterator[Server]:
+def start_gateway(name: str, cluster: Cluster, tls: bool, key_count: int) -> Iterator[Server]:
     settings = {
         "authentication": True, "tls": tls, "copy_count": 1, "cache_threads": 2, "cache_memory": "512MiB",
         "gateway": {"near_cache_memory": "16MiB", "redis_write_modes": {"gateway-1": "commit"}}}
@@ -92,7 +92,7 @@ def start_gateway(name: str, cluster: Cluster, tls: bool) -> Iterator[Server]:
         node = cluster.list_nodes("gateway")[0]
         pids = [node["pid"], cluster.list_nodes("cache")[0]["pid"]]
         server = Server(name, pids, cluster.read_credential("commit"), node["resp_port"], node["http_port"], True)
-        load_rows(server, KEY_COUNTS["remote"], tls)
+        load_rows(server, key_count, tls)
         yield server
     finally:
         cluster.stop_nodes()
@@ -112,6 +112,15 @@ def start_valkey(thread_count: int, secrets: Path, tls: bool) -> Iterator[Server
         server = Server(f"valkey_{thread_count}_threads", [pid], password, resp_port=port)
         load_rows(server, KEY_COUNTS["near"], tls)
         yield server
+
+
+@contextmanager
+def start_constant_server(directory: Path) -> Iterator[Server]:
+    program, port = directory / "constant_server", find_free_port()
+    subprocess.run(["gcc", "-O2", "-pthread", "-o", program, Path(__file__).with_name("constant_server.c")], check=True)
+    with start_process(program, port, len(SERVER_CPUS)) as pid:
+        wait_until(lambda: is_listening(port), f"the constant server listens on port={port}")
+        yield Server("floor", [pid], "", resp_port=port)
 
 
 @contextmanager
@@ -161,7 +170,8 @@ def run_load(server: Server, case: Case, seconds: int, tls: bool) -> float:
     else:
         command = [
             "valkey-benchmark", "--csv", "--threads", len(LOAD_CPUS), "-c", 64, "--duration", seconds,
-            "-p", server.resp_port, "-r", key_count, "-P", case.depth, "-a", server.credential,
+            "-p", server.resp_port, "-r", key_count, "-P", case.depth,
+            *["-a", server.credential] * bool(server.credential),
             *["--tls", "--insecure"] * tls, "GET" if case.batch_size == 1 else "MGET",
             *["key:__rand_int__"] * case.batch_size]
     result = subprocess.run(pin_command(LOAD_CPUS, *command), capture_output=True, text=True, timeout=seconds + 60)
@@ -192,12 +202,15 @@ def main() -> None:
     parser.add_argument("--cases", default="", help="a regular expression for names such as mget_near")
     parser.add_argument("--baseline", type=Path, help="the start script of another build, to measure beside this one")
     parser.add_argument("--no-peers", action="store_true")
+    parser.add_argument("--valkey-threads", type=int, nargs="+", default=[1, 3])
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=2)
     parser.add_argument("--warm-up-seconds", type=int, default=6)
     arguments = parser.parse_args()
     if len(CPUS) < 6:
         parser.error(f"cpu_count={len(CPUS)} must be at least 6")
+    cases = [case for case in CASES if re.search(arguments.cases, f"{case.name}_{case.keys}")]
+    key_count = max(KEY_COUNTS[case.keys] for case in cases)
     os.sched_setaffinity(0, CLUSTER_CPUS)
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fencecache-")))
@@ -205,16 +218,18 @@ def main() -> None:
         directory.chmod(0o755)
         programs = {"gateway": FENCECACHE, "baseline": arguments.baseline}
         servers = [
-            stack.enter_context(start_gateway(name, Cluster(directory / name, program), arguments.tls))
+            stack.enter_context(start_gateway(name, Cluster(directory / name, program), arguments.tls, key_count))
             for name, program in programs.items() if program]
         if not arguments.no_peers:
             secrets = directory / "gateway/secrets"
-            servers += [stack.enter_context(start_valkey(count, secrets, arguments.tls)) for count in (1, 3)]
+            servers += [
+                stack.enter_context(start_valkey(count, secrets, arguments.tls)) for count in arguments.valkey_threads]
+            if not arguments.tls:
+                servers.append(stack.enter_context(start_constant_server(directory)))
             servers.append(stack.enter_context(start_nginx(servers[0], directory, secrets, arguments.tls)))
         print("case server keys_per_s (range) cpu_per_key")
-        for case in CASES:
-            if re.search(arguments.cases, f"{case.name}_{case.keys}"):
-                measure_case([server for server in servers if case.is_supported(server)], case, arguments)
+        for case in cases:
+            measure_case([server for server in servers if case.is_supported(server)], case, arguments)
 
 
 if __name__ == "__main__":
