@@ -408,6 +408,9 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
               settings.timeout(),
               ownedRuntime,
               historyChangeListener);
+      if (context instanceof NettyRuntime sockets) {
+        client.engine.allowDirectReads(sockets::connectBlocking);
+      }
       client.engine.start();
       return client;
     }

@@ -377,10 +377,15 @@ public sealed class Session permits FenceCacheClient {
 
   private ReadResult awaitRead(Key key, ReadOptions options) {
     guard.checkBlockingAllowed();
-    return startRead(key, options).await();
+    // A virtual thread would wait for its socket through another thread, and so gain nothing.
+    return startRead(key, options, !VirtualThreads.isCurrentThreadVirtual()).await();
   }
 
   private ClientFuture<ReadResult> startRead(Key key, ReadOptions options) {
+    return startRead(key, options, /* mayBlock= */ false);
+  }
+
+  private ClientFuture<ReadResult> startRead(Key key, ReadOptions options, boolean mayBlock) {
     Session session = selectSession();
     ReadRequirement requirement = options.requirement;
     var future = session.new ReadFuture(key, requirement);
@@ -390,6 +395,8 @@ public sealed class Session permits FenceCacheClient {
           requirement,
           remaining -> engine.read(session.state, key, remaining, future),
           future::failCall);
+    } else if (mayBlock) {
+      engine.readBlocking(session.state, key, requirement, future);
     } else {
       engine.read(session.state, key, requirement, future);
     }

@@ -3,6 +3,7 @@ package dev.fencecache.transport;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.metrics.Metrics;
+import dev.fencecache.core.runtime.BlockingConnection;
 import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
@@ -11,6 +12,7 @@ import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Timer;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -18,8 +20,11 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -50,6 +55,16 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
   final ReusingAllocator allocator = new ReusingAllocator();
   private final MeasuredEventLoop eventLoop;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  // One handshake at a time, on a thread that exists only meanwhile.
+  private final ExecutorService blockingOpener =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          new DefaultThreadFactory("fencecache-connect", true),
+          new ThreadPoolExecutor.DiscardPolicy());
   private final AtomicInteger adoptedCount = new AtomicInteger();
   private volatile List<NettyRuntime> workers = List.of();
   private volatile @Nullable RequestError lastHandshakeError;
@@ -200,6 +215,17 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
     return connection;
   }
 
+  /** Starts to open a connection for threads other than the event loop. The caller closes it. */
+  public BlockingConnection connectBlocking(Member member) {
+    var connection = new BlockingSocket(this, member);
+    if (connectionGuard.apply(member) == null) {
+      blockingOpener.execute(connection::open);
+    } else {
+      connection.close();
+    }
+    return connection;
+  }
+
   /**
    * Makes {@link #connect} fail, without opening a socket, for each member for which {@code guard}
    * returns a reason. Thread-safe.
@@ -323,6 +349,7 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
   public void close() {
     // No channel may move to a loop that has stopped.
     opener.close().awaitUninterruptibly(5, TimeUnit.SECONDS);
+    blockingOpener.shutdownNow();
     workers.forEach(NettyRuntime::close);
     execute(
         () -> {

@@ -1,12 +1,14 @@
 package dev.fencecache.transport;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
@@ -15,6 +17,8 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -27,17 +31,18 @@ public final class TlsContexts {
     NettyDefaults.applyDefaults();
   }
 
+  private static final String PROTOCOL = "TLSv1.3";
+  private static final String HOST_NAME_CHECK = "HTTPS";
+
   private final ReloadingContext clientContext;
   private final @Nullable ReloadingContext serverContext;
+  private final Path caFile;
+  // Few processes need it, and loading the JDK's TLS takes time.
+  private @Nullable ReloadingContext jdkClientContext;
 
   private TlsContexts(Path caFile, @Nullable ReloadingContext serverContext) {
-    this.clientContext =
-        new ReloadingContext(
-            List.of(caFile),
-            () ->
-                SslContextBuilder.forClient()
-                    .trustManager(caFile.toFile())
-                    .endpointIdentificationAlgorithm("HTTPS"));
+    this.caFile = caFile;
+    this.clientContext = new ReloadingContext(List.of(caFile), () -> createClientBuilder(caFile));
     this.serverContext = serverContext;
   }
 
@@ -60,10 +65,41 @@ public final class TlsContexts {
     return clientContext.getContext().newHandler(allocator, host, port);
   }
 
+  /** Returns the JDK's TLS over {@code socket}, after its handshake. Blocks. */
+  Socket connectSocket(Socket socket, String host, int port) throws IOException {
+    var secured =
+        (SSLSocket)
+            loadJdkClientContext()
+                .context()
+                .getSocketFactory()
+                .createSocket(socket, host, port, /* autoClose= */ true);
+    SSLParameters parameters = secured.getSSLParameters();
+    parameters.setProtocols(new String[] {PROTOCOL});
+    parameters.setEndpointIdentificationAlgorithm(HOST_NAME_CHECK);
+    secured.setSSLParameters(parameters);
+    secured.startHandshake();
+    return secured;
+  }
+
   SslHandler createServerHandler(ByteBufAllocator allocator) {
     return Objects.requireNonNull(serverContext, "a TLS listener needs a certificate and a key")
         .getContext()
         .newHandler(allocator);
+  }
+
+  private synchronized JdkSslContext loadJdkClientContext() {
+    if (jdkClientContext == null) {
+      jdkClientContext =
+          new ReloadingContext(
+              List.of(caFile), () -> createClientBuilder(caFile).sslProvider(SslProvider.JDK));
+    }
+    return (JdkSslContext) jdkClientContext.getContext();
+  }
+
+  private static SslContextBuilder createClientBuilder(Path caFile) {
+    return SslContextBuilder.forClient()
+        .trustManager(caFile.toFile())
+        .endpointIdentificationAlgorithm(HOST_NAME_CHECK);
   }
 
   /** Netty would read the key with Bouncy Castle, whose loading delays a node's start. */
@@ -112,13 +148,12 @@ public final class TlsContexts {
 
     private SslContext buildContext() {
       try {
+        SslContextBuilder builder = builderFactory.get();
+        if (!NettyDefaults.mayLoadNativeLibraries()) {
+          builder.sslProvider(SslProvider.JDK);
+        }
         // The key store stays in memory, and JKS avoids the slow key derivation of PKCS #12.
-        return builderFactory
-            .get()
-            .sslProvider(NettyDefaults.mayLoadNativeLibraries() ? null : SslProvider.JDK)
-            .protocols("TLSv1.3")
-            .keyStoreType("JKS")
-            .build();
+        return builder.protocols(PROTOCOL).keyStoreType("JKS").build();
       } catch (SSLException | IllegalArgumentException e) {
         throw new IllegalArgumentException(
             "cannot load TLS files=" + files + ": " + e.getMessage(), e);

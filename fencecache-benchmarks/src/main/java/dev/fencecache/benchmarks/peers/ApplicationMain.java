@@ -50,7 +50,8 @@ public final class ApplicationMain<R> {
 
   /**
    * Takes the library, its port, socket file or configuration file, the row count, the local entry
-   * count and the limit on reads in flight.
+   * count, the limit on reads in flight, and the number of threads that only make blocking reads or
+   * 0.
    */
   public static void main(String[] arguments) {
     try {
@@ -59,7 +60,8 @@ public final class ApplicationMain<R> {
           arguments[1],
           PeerBenchmark.createRows(Integer.parseInt(arguments[2])),
           Integer.parseInt(arguments[3]),
-          Integer.parseInt(arguments[4]));
+          Integer.parseInt(arguments[4]),
+          Integer.parseInt(arguments[5]));
       System.exit(0);
     } catch (IOException | RuntimeException e) {
       System.err.println("library=" + arguments[0] + " failed: " + e);
@@ -68,8 +70,15 @@ public final class ApplicationMain<R> {
   }
 
   private static void serveRuns(
-      ClientLibrary library, String address, Dataset rows, int localEntryCount, int readsInFlight)
+      ClientLibrary library,
+      String address,
+      Dataset rows,
+      int localEntryCount,
+      int readsInFlight,
+      int blockingCallerCount)
       throws IOException {
+    int defaultThreadCount = library == ClientLibrary.JEDIS ? JedisRowClient.THREAD_COUNT : 1;
+    int threadCount = blockingCallerCount > 0 ? blockingCallerCount : defaultThreadCount;
     RowClient<?> client =
         switch (library) {
           case FENCECACHE ->
@@ -81,17 +90,21 @@ public final class ApplicationMain<R> {
                   library == ClientLibrary.LETTUCE_BATCHING);
           case LETTUCE_UNIX_SOCKET ->
               new LettuceRowClient(RedisURI.Builder.socket(address).build(), localEntryCount, true);
-          case JEDIS -> new JedisRowClient(Integer.parseInt(address));
+          case JEDIS -> new JedisRowClient(Integer.parseInt(address), threadCount);
         };
     var application = new ApplicationMain<>(rows, client);
-    int threadCount = library == ClientLibrary.JEDIS ? JedisRowClient.THREAD_COUNT : 1;
     var input = new BufferedReader(new InputStreamReader(System.in, US_ASCII));
     for (String line; (line = input.readLine()) != null; ) {
       Duration duration = Duration.ofMillis(Long.parseLong(line));
       long previousHitCount = client.getLocalHitCount();
       long previousDatabaseReadCount = client.getDatabaseReadCount();
       long readCount =
-          LoadThreads.sumResults(threadCount, () -> application.runLoad(duration, readsInFlight));
+          LoadThreads.sumResults(
+              threadCount,
+              () ->
+                  blockingCallerCount > 0
+                      ? application.runBlockingReads(duration)
+                      : application.runLoad(duration, readsInFlight));
       var counts =
           new Counts(
               readCount,
@@ -115,6 +128,19 @@ public final class ApplicationMain<R> {
         || System.nanoTime() - startNanos < duration.toNanos());
     reads.waitUntilEmpty();
     writes.waitUntilEmpty();
+    return readCount;
+  }
+
+  private long runBlockingReads(Duration duration) {
+    int traceIndex = ThreadLocalRandom.current().nextInt(trace.length);
+    long readCount = 0;
+    for (long startNanos = System.nanoTime();
+        System.nanoTime() - startNanos < duration.toNanos();
+        readCount++) {
+      traceIndex = traceIndex + 1 < trace.length ? traceIndex + 1 : 0;
+      int id = trace[traceIndex];
+      rows.checkValue(id, client.getValue(client.readRowBlocking(rows.formatKey(id))));
+    }
     return readCount;
   }
 

@@ -25,7 +25,11 @@ final class ApplicationProcess implements AutoCloseable {
   private final Process process;
 
   ApplicationProcess(
-      ClientLibrary library, String address, int localEntryCount, PeerSettings settings) {
+      ClientLibrary library,
+      String address,
+      int localEntryCount,
+      int blockingCallerCount,
+      PeerSettings settings) {
     this.library = library;
     String heapSize = (128 + settings.rowCount() / 500) + "m";
     List<String> jvmOptions =
@@ -49,7 +53,8 @@ final class ApplicationProcess implements AutoCloseable {
                         address,
                         String.valueOf(settings.rowCount()),
                         String.valueOf(localEntryCount),
-                        String.valueOf(settings.readsInFlight())))
+                        String.valueOf(settings.readsInFlight()),
+                        String.valueOf(blockingCallerCount)))
                 .redirectError(ProcessBuilder.Redirect.INHERIT));
     pinProcess(settings.layout().getClientCpus());
   }

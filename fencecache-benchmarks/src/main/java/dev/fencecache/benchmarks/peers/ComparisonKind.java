@@ -6,6 +6,8 @@ import java.util.Locale;
 public enum ComparisonKind {
   CLIENT_NEAR_CACHE("cpu_us_per_read", false),
   CLIENT_REMOTE("cpu_us_per_read", false),
+  BLOCKING_CALLERS_1("cpu_us_per_read", false),
+  BLOCKING_CALLERS_200("cpu_us_per_read", false),
   NODE_DEPTH_16("hits_per_core_s", true),
   NODE_DEPTH_1("hits_per_core_s", true),
   ENTRY_OVERHEAD("bytes_per_entry", false),

@@ -35,6 +35,11 @@ final class FenceCacheRowClient implements RowClient<ReadResult> {
   }
 
   @Override
+  public ReadResult readRowBlocking(String key) {
+    return reader.get(key);
+  }
+
+  @Override
   public @Nullable ByteBuffer getValue(ReadResult result) {
     return result.getValueBuffer();
   }

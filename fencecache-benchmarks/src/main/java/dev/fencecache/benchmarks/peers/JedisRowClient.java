@@ -19,9 +19,8 @@ final class JedisRowClient implements RowClient<byte[]> {
 
   private final Queue<Jedis> pool = new ConcurrentLinkedQueue<>();
 
-  JedisRowClient(int port) {
-
-    for (int index = 0; index < THREAD_COUNT; index++) {
+  JedisRowClient(int port, int threadCount) {
+    for (int index = 0; index < threadCount; index++) {
       pool.add(
           new Jedis(
               MemberConfig.LOOPBACK_HOST,

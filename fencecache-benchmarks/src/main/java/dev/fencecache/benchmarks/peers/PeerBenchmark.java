@@ -87,8 +87,10 @@ public final class PeerBenchmark {
             settings)) {
       return switch (kind) {
         case CLIENT_NEAR_CACHE ->
-            compareClients(kind, valkey, rows.getRowCount() / ROWS_PER_LOCAL_ENTRY);
-        case CLIENT_REMOTE -> compareClients(kind, valkey, 0);
+            compareClients(kind, valkey, rows.getRowCount() / ROWS_PER_LOCAL_ENTRY, 0);
+        case CLIENT_REMOTE -> compareClients(kind, valkey, 0, 0);
+        case BLOCKING_CALLERS_1 -> compareClients(kind, valkey, 0, 1);
+        case BLOCKING_CALLERS_200 -> compareClients(kind, valkey, 0, 200);
         case NODE_DEPTH_16 -> compareNodes(kind, valkey, 16);
         case NODE_DEPTH_1 -> compareNodes(kind, valkey, 1);
         case GATEWAY_RESP -> compareGateway(valkey);
@@ -109,7 +111,9 @@ public final class PeerBenchmark {
     }
   }
 
-  private Comparison compareClients(ComparisonKind kind, RunningPeer valkey, int localEntryCount) {
+  /** With a {@code blockingCallerCount} of 0, each library runs in its fastest mode. */
+  private Comparison compareClients(
+      ComparisonKind kind, RunningPeer valkey, int localEntryCount, int blockingCallerCount) {
     valkey.storeRows(rows);
     var applications = new ArrayList<ApplicationProcess>();
     try {
@@ -120,6 +124,9 @@ public final class PeerBenchmark {
           continue;
         }
         boolean ours = library.label.startsWith(Comparison.OUR_NAME);
+        if (blockingCallerCount > 0 && !ours && library != ClientLibrary.JEDIS) {
+          continue;
+        }
         String address =
             ours
                 ? cluster.getDeployment().configFile().toString()
@@ -127,7 +134,9 @@ public final class PeerBenchmark {
                     library.transport == Transport.UNIX_SOCKET
                         ? valkey.getEndpoint().socketFile()
                         : valkey.getEndpoint().port());
-        var application = new ApplicationProcess(library, address, localEntryCount, settings);
+        var application =
+            new ApplicationProcess(
+                library, address, localEntryCount, blockingCallerCount, settings);
         applications.add(application);
         targets.add(
             ours

@@ -13,6 +13,11 @@ interface RowClient<R> {
   /** Starts a read. A blocking library returns a completed future. */
   CompletableFuture<R> readRow(String key);
 
+  /** Reads with the library's blocking call. */
+  default R readRowBlocking(String key) {
+    return readRow(key).join();
+  }
+
   /** Returns a view of the result's value, or null if there is no such row. */
   @Nullable ByteBuffer getValue(R result);
 

@@ -18,6 +18,7 @@ import dev.fencecache.client.engine.operation.ClientCounters;
 import dev.fencecache.client.engine.operation.OperationScheduler;
 import dev.fencecache.client.engine.operation.ProbeOperation;
 import dev.fencecache.client.engine.operation.ResultCallback;
+import dev.fencecache.client.engine.read.DirectReader;
 import dev.fencecache.client.engine.read.HotKeyQuery;
 import dev.fencecache.client.engine.read.KeyedProbeOperation;
 import dev.fencecache.client.engine.read.OriginReader;
@@ -37,6 +38,7 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.TransactionRequest;
+import dev.fencecache.core.runtime.BlockingConnection;
 import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
@@ -45,6 +47,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +81,8 @@ public final class ClientEngine {
   private final Reader reader;
   private final int maxSessionKeyCount;
   private volatile boolean jsonValues;
+  private final Duration timeout;
+  private volatile @Nullable DirectReader directReader;
 
   /** Creates an engine that learns the membership from any of {@code seeds}. */
   public ClientEngine(NodeContext context, List<Member> seeds, ClientSettings settings) {
@@ -120,6 +125,7 @@ public final class ClientEngine {
         new OriginReader(context, deadlines, prober, router, counters, cacheUpdater, nearCache);
     reader = new Reader(context, prober, readScheduler, rule, router, nearCache, origins, counters);
     maxSessionKeyCount = settings.maxSessionKeyCount();
+    timeout = settings.timeout();
     prober.setMembershipListener(this::handlePrimaryMembership);
   }
 
@@ -138,6 +144,11 @@ public final class ClientEngine {
     commitScheduler.enablePolling(MAX_COMMIT_DELAY, condition);
   }
 
+  /** Lets {@link #readBlocking} use the connections of {@code connector}. Call it once. */
+  public void allowDirectReads(Function<Member, BlockingConnection> connector) {
+    directReader = new DirectReader(context, reader, timeout, connector);
+  }
+
   public void endCallDelay() {
     readScheduler.queue.endDelay();
     commitScheduler.queue.endDelay();
@@ -147,6 +158,10 @@ public final class ClientEngine {
   public void close() {
     readScheduler.queue.close();
     commitScheduler.queue.close();
+    DirectReader direct = directReader;
+    if (direct != null) {
+      direct.close();
+    }
     context.execute(this::closeOnEventLoop);
   }
 
@@ -215,6 +230,17 @@ public final class ClientEngine {
     reader.readKey(session, key, requirement, callback);
   }
 
+  /** Like {@link #read}, for a thread that will wait for the answer. It can block briefly. */
+  public void readBlocking(
+      SessionState session, Key key, ReadRequirement requirement, ReadCallback callback) {
+    DirectReader direct = directReader;
+    if (direct == null) {
+      reader.readKey(session, key, requirement, callback);
+    } else {
+      direct.readKey(session, key, requirement, callback);
+    }
+  }
+
   /** Reads one key from a cache node, even if the near cache has it. */
   public void readRemotely(SessionState session, Key key, ReadCallback callback) {
     reader.readRemotely(session, key, ReadRequirement.DEFAULT, clock.readNanos(), callback);
@@ -278,6 +304,10 @@ public final class ClientEngine {
             transaction,
             options,
             callback);
+    DirectReader direct = directReader;
+    if (direct != null) {
+      direct.flushHits();
+    }
     commitScheduler.queue.submit(List.of(commit));
   }
 

@@ -34,6 +34,8 @@ class BenchCommandsIT {
         .containsExactlyInAnyOrder(
             "client_near_cache",
             "client_remote",
+            "blocking_callers_1",
+            "blocking_callers_200",
             "node_depth_16",
             "node_depth_1",
             "entry_overhead",

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers which keys had large values. A key can be forgotten at any time. Confined to the event
- * loop.
+ * loop, except that any thread may search it.
  */
 public final class LargeKeys {
   private final int capacity;
@@ -19,7 +19,8 @@ public final class LargeKeys {
   }
 
   boolean containsKey(Key key) {
-    return fingerprints != null && fingerprints[getIndex(key)] == getFingerprint(key);
+    int[] table = fingerprints;
+    return table != null && table[getIndex(key)] == getFingerprint(key);
   }
 
   public void addKey(Key key) {

@@ -113,6 +113,10 @@ public final class Peer implements ConnectionHandler {
     return warmUp.mayLackDeletes();
   }
 
+  double computeWarmShare() {
+    return warmUp.computeShare();
+  }
+
   /**
    * Returns the expected latency of a read of {@code key}, where 1 is that of an idle, healthy
    * node. It is infinite if the peer would not answer.

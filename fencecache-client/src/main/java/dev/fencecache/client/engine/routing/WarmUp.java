@@ -51,12 +51,21 @@ final class WarmUp {
   }
 
   boolean isWarmFor(Key key) {
+    return finished || includesKey(computeShare(), key);
+  }
+
+  /** Returns the share of keys for which the node is warm. */
+  double computeShare() {
     if (finished) {
-      return true;
+      return 1;
     }
     double share =
         isCopying() ? 0 : (double) (clock.readNanos() - startedAtNanos) / (double) DURATION_NANOS;
     finished = share >= 1;
-    return (key.hashCode() >>> 16) < Math.max(MIN_SHARE, share) * (1 << 16);
+    return Math.max(MIN_SHARE, share);
+  }
+
+  static boolean includesKey(double share, Key key) {
+    return (key.hashCode() >>> 16) < share * (1 << 16);
   }
 }
