@@ -57,6 +57,19 @@ class SyncTest {
   }
 
   @Test
+  void doesNotReplaceTokenThatCoversLostCommit() {
+    client.historyId = 2;
+
+    assertThat(caller.sendCommands("DB.SYNC TOKEN 1@1")).startsWith("-HISTORYCHANGED");
+    assertThat(
+            gateway
+                .openHttp()
+                .exchange(HttpApiTest.formatRequest("POST /v1/sync", "", "Fencecache-Token: 1@1")))
+        .startsWith("HTTP/1.1 409")
+        .doesNotContain("Fencecache-Token");
+  }
+
+  @Test
   void failsWithoutProbe() {
     caller.sendCommands("GET a");
     client.probeError = new FreshnessUnprovenException("no probe");

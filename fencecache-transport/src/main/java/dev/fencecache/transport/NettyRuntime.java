@@ -217,7 +217,7 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
 
   /** Starts to open a connection for threads other than the event loop. The caller closes it. */
   public BlockingConnection connectBlocking(Member member) {
-    var connection = new BlockingSocket(this, member);
+    var connection = new BlockingSocketConnection(this, member);
     if (connectionGuard.apply(member) == null) {
       blockingOpener.execute(connection::open);
     } else {

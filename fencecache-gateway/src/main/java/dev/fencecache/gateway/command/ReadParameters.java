@@ -18,13 +18,6 @@ public record ReadParameters(
     boolean omitsValues) {
   public static final ReadParameters DEFAULT =
       new ReadParameters(ReadRequirement.MAX_STALENESS_NANOS, /* primaryOnly= */ false, null);
-  public static final ReadParameters SYNC =
-      new ReadParameters(
-          ReadRequirement.MAX_STALENESS_NANOS,
-          /* primaryOnly= */ false,
-          null,
-          /* syncsConnection= */ true,
-          /* omitsValues= */ false);
   public static final ReadParameters EXISTS =
       new ReadParameters(
           ReadRequirement.MAX_STALENESS_NANOS,
@@ -39,6 +32,16 @@ public record ReadParameters(
         primaryOnly,
         token,
         /* syncsConnection= */ false,
+        /* omitsValues= */ false);
+  }
+
+  /** Returns the parameters of a sync, which fails if {@code token} covers a lost commit. */
+  public static ReadParameters createSync(@Nullable String token) {
+    return new ReadParameters(
+        ReadRequirement.MAX_STALENESS_NANOS,
+        /* primaryOnly= */ false,
+        token,
+        /* syncsConnection= */ true,
         /* omitsValues= */ false);
   }
 }

@@ -85,7 +85,7 @@ final class HttpRouter {
             new ReadCommand(
                 queue,
                 List.of(),
-                ReadParameters.SYNC,
+                ReadParameters.createSync(request.headers().get(HttpResponses.TOKEN_HEADER)),
                 maxReplyBytes,
                 read -> responder.accept(createSyncResponse(read)));
         default -> {

@@ -52,13 +52,7 @@ final class ReadCommands {
       }
       token = request.takeText();
     }
-    return createTokenRead(
-        new ReadParameters(
-            ReadParameters.SYNC.maxStalenessNanos(),
-            /* primaryOnly= */ false,
-            token,
-            /* syncsConnection= */ true,
-            /* omitsValues= */ false));
+    return createTokenRead(ReadParameters.createSync(token));
   }
 
   private static RespOperation createTokenRead(ReadParameters parameters) {

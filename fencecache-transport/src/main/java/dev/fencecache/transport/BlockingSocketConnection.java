@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * A {@link BlockingConnection} on the JDK's socket and TLS, because a thread of the application
  * must not use Netty's native libraries ({@link NettyDefaults#callOnNewThread}).
  */
-final class BlockingSocket implements BlockingConnection {
+final class BlockingSocketConnection implements BlockingConnection {
   private static final int INITIAL_INPUT_BYTES = 4096;
   private static final int MAX_FRAME_BYTES = 64 * 1024;
 
@@ -39,7 +39,7 @@ final class BlockingSocket implements BlockingConnection {
   private int unansweredCount;
   private volatile boolean opened;
 
-  BlockingSocket(NettyRuntime runtime, Member member) {
+  BlockingSocketConnection(NettyRuntime runtime, Member member) {
     this.runtime = runtime;
     this.member = member;
   }
@@ -154,7 +154,7 @@ final class BlockingSocket implements BlockingConnection {
   }
 
   private void logFailure(Exception error) {
-    LoggerFactory.getLogger(BlockingSocket.class)
+    LoggerFactory.getLogger(BlockingSocketConnection.class)
         .debug("The blocking connection to node={} failed", member.id(), error);
   }
 }

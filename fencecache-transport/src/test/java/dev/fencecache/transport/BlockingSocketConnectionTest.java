@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class BlockingSocketTest extends TransportFixture {
+class BlockingSocketConnectionTest extends TransportFixture {
   private static final long LONG_NANOS = Duration.ofSeconds(60).toNanos();
   private static final long SHORT_NANOS = Duration.ofMillis(5).toNanos();
 
