@@ -28,10 +28,11 @@ class ConnectionMoveTest {
 
   private final NettyRuntime runtime =
       new NettyRuntime("gateway-1", TransportSettings.createDefault());
+  private final ScriptedClient client = new ScriptedClient();
   private final Gateway gateway =
       new Gateway(
           runtime,
-          new ScriptedClient(),
+          client,
           new GatewaySettings(
               RedisWriteMode.COMMIT, new ConnectionLimits(100, 8 << 20, Duration.ofMinutes(5)), 3));
   private final List<Socket> callers = new ArrayList<>();
@@ -70,6 +71,17 @@ class ConnectionMoveTest {
       assertThat(caller.getInputStream())
           .hasContent("$1\r\na\r\n" + ("$8000\r\n" + text + "\r\n").repeat(200));
     }
+  }
+
+  @Test
+  void sharesOneSessionAndCallsClientOnlyOnItsOwnLoop() throws IOException {
+    for (int index = 0; index < CALLER_COUNT; index++) {
+      String reply = "$1\r\n" + index % 10 + "\r\n";
+      exchangeText(callers.get(index), "a\nSET k " + index % 10 + "\n", "$1\r\na\r\n+OK\r\n");
+      exchangeText(callers.getFirst(), "GET k\n", reply);
+    }
+
+    assertThat(client.callingThreads).containsExactly(runtime.call(Thread::currentThread));
   }
 
   @Test

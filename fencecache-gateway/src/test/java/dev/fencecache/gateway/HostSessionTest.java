@@ -48,6 +48,15 @@ class HostSessionTest {
   }
 
   @Test
+  void sendsNewProbeForSyncOfNewHttpConnection() {
+    openCaller().sendCommands("GET a");
+    client.putRow("a", "1");
+
+    assertThat(gateway.openHttp().exchange(HttpApiTest.formatRequest("POST /v1/sync", "")))
+        .contains("Fencecache-Token: 1@1");
+  }
+
+  @Test
   void exportsTokenThatCoversOtherConnections() {
     Caller reader = openCaller();
     reader.sendCommands("GET a");

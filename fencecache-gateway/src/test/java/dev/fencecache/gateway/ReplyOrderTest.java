@@ -54,6 +54,48 @@ class ReplyOrderTest {
   }
 
   @Test
+  void reportsLossThatAnotherLoopLearnsDuringNearRead() {
+    gateway.openResp(RedisWriteMode.COMMIT).sendCommands("DB.PUT a 2");
+    client.nearCacheKeys.add(Key.of("a"));
+    client.beforeNearRead =
+        () -> {
+          client.forks = List.of(new LogPosition(1, 1));
+          client.historyId = 2;
+        };
+
+    assertThat(caller.sendCommands("GET a")).startsWith("-HISTORYCHANGED");
+  }
+
+  @Test
+  void rechecksNearHitThatWaitedForEarlierReply() {
+    client.nearCacheKeys.add(Key.of("a"));
+    client.paused = true;
+    caller.sendCommands("GET b", "MGET a");
+    client.putRow("a", "2");
+    client.stalenessFloor = 2;
+
+    client.resume();
+
+    assertThat(caller.receiveText()).endsWith(joinLines("$1", "2"));
+  }
+
+  @Test
+  void rechecksNearHitThatWaitedForSocket() {
+    client.nearCacheKeys.add(Key.of("a"));
+    client.delaysProbeReplies = true;
+    Caller slow = gateway.openResp(RedisWriteMode.REJECT);
+    slow.sendCommands("MGET a");
+    slow.setWritable(false);
+    client.resume();
+    client.putRow("a", "2");
+    client.stalenessFloor = 2;
+
+    slow.setWritable(true);
+
+    assertThat(slow.receiveText()).endsWith(joinLines("$1", "2"));
+  }
+
+  @Test
   void rechecksEveryElementWhenExecReplyIsComplete() {
     client.paused = true;
     caller.sendCommands("MULTI", "GET a", "PING", "GET b", "EXEC");

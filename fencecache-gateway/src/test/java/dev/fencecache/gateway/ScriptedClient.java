@@ -31,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -43,6 +44,8 @@ final class ScriptedClient implements ClusterClient {
   final List<Runnable> pendingCalls = new ArrayList<>();
   final Set<Key> nearCacheKeys = new HashSet<>();
   ReadCallback lastReadCallback;
+  Runnable beforeNearRead = () -> {};
+  final Set<Thread> callingThreads = ConcurrentHashMap.newKeySet();
   boolean paused;
   boolean jsonValues;
   boolean pipelinesCommits;
@@ -125,6 +128,7 @@ final class ScriptedClient implements ClusterClient {
   @Override
   public int readNearCache(
       List<Key> keys, ReadRequirement requirement, Predicate<FreshAnswer> consumer) {
+    beforeNearRead.run();
     int count = 0;
     for (Key key : keys) {
       if (!nearCacheKeys.contains(key) || !getLineage().containsPosition(requirement.minimum())) {
@@ -282,6 +286,7 @@ final class ScriptedClient implements ClusterClient {
   }
 
   private void submitCall(Runnable call) {
+    callingThreads.add(Thread.currentThread());
     if (paused) {
       pendingCalls.add(call);
     } else {
