@@ -119,6 +119,7 @@ final class ProposalQueue {
       if (submitted.get(i).id == id) {
         Proposal proposal = submitted.remove(i);
         submittedCount -= proposal.partial ? 0 : 1;
+        awaitCommitsOfDraws(proposal);
         scheduleSubmit();
         return proposal;
       }
@@ -144,6 +145,19 @@ final class ProposalQueue {
   /** Returns whether further commits would only make every commit miss its caller's timeout. */
   private boolean hasStandingQueue() {
     return queuedCommitCount >= MIN_STANDING_COMMIT_COUNT && computeWaitNanos() > MAX_WAIT_NANOS;
+  }
+
+  /**
+   * Each draw is followed by a commit one round trip later. If the next entry left at once, those
+   * commits would wait for all of it, and an edit would take four entries' time instead of two
+   * (journal/host-gateway.md). A lone writer does not wait.
+   */
+  private void awaitCommitsOfDraws(Proposal completed) {
+    if (completed.getDrawCount() > 1) {
+      nextSubmitAtNanos =
+          context.getClock().readNanos()
+              + settings.groupCommitWindow().toNanos() / CHECKS_PER_WINDOW;
+    }
   }
 
   private Proposal addProposal() {
