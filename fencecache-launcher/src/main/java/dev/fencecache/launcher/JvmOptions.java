@@ -47,11 +47,19 @@ public final class JvmOptions {
 
   private JvmOptions() {}
 
-  /** Returns the options of a gateway, whether or not it is a member. */
-  public static List<String> createForGateway(GatewayConfig config) {
+  /** Returns the options of a gateway, whether or not it is a member, ending with the user's. */
+  public static List<String> createForGateway(GatewayConfig config, List<String> userOptions) {
     var options = new ArrayList<>(COMMON);
     options.addAll(CONCURRENT_COLLECTOR_OPTIONS);
     options.add("-Xmx" + config.computeHeapBytes());
+    // The JVM refuses a soft limit above the user's own limit.
+    if (userOptions.stream().noneMatch(option -> option.matches("-Xmx.*|-XX:MaxHeapSize=.*"))) {
+      // Garbage would otherwise fill the whole heap, whose limit allows for a burst of large
+      // values.
+      options.add(
+          "-XX:SoftMaxHeapSize=" + ((160L << 20) + 2 * config.nearCacheMemory().byteCount()));
+    }
+    options.addAll(userOptions);
     return options;
   }
 
@@ -72,9 +80,12 @@ public final class JvmOptions {
   }
 
   public static List<String> create(ClusterConfig config, Role role) {
-    var options =
-        new ArrayList<>(role == Role.GATEWAY ? createForGateway(config.gateway()) : COMMON);
-    if (role != Role.CACHE && role != Role.GATEWAY) {
+    List<String> userOptions = config.jvmOptions().getOrDefault(role, List.of());
+    if (role == Role.GATEWAY) {
+      return createForGateway(config.gateway(), userOptions);
+    }
+    var options = new ArrayList<>(COMMON);
+    if (role != Role.CACHE) {
       options.addAll(CONCURRENT_COLLECTOR_OPTIONS);
     }
     switch (role) {
@@ -111,7 +122,7 @@ public final class JvmOptions {
         options.add("-D" + CACHE_THREADS_PROPERTY + "=" + threadCount);
       }
     }
-    options.addAll(config.jvmOptions().getOrDefault(role, List.of()));
+    options.addAll(userOptions);
     return options;
   }
 }

@@ -198,11 +198,12 @@ public final class GatewayCommand implements Callable<Integer> {
                 sharedSession,
                 threads),
             startTimeoutSeconds);
-    var jvmOptions = new ArrayList<>(JvmOptions.createForGateway(config.gateway()));
     // No configuration file can hold them, as it does for a member.
-    Stream.of(System.getenv().getOrDefault("FENCECACHE_JAVA_OPTIONS", "").split(" ", -1))
-        .filter(option -> !option.isEmpty())
-        .forEach(jvmOptions::add);
+    List<String> userOptions =
+        Stream.of(System.getenv().getOrDefault("FENCECACHE_JAVA_OPTIONS", "").split(" ", -1))
+            .filter(option -> !option.isEmpty())
+            .toList();
+    List<String> jvmOptions = JvmOptions.createForGateway(config.gateway(), userOptions);
     List<String> arguments = HostGatewayMain.createArguments(config);
     ForegroundProcess.runServer(
         JavaCommand.create(jvmOptions, HostGatewayMain.class, arguments),

@@ -62,8 +62,11 @@ final class GatewayProcess implements ManagedProcess {
             deployment,
             FenceCacheSystem.findZone(workload, deployment, firstClientIndex),
             plan.memory().clientBytes() * topology.countClients(hostIndex));
-    var jvmOptions = new ArrayList<>(JvmOptions.createForGateway(config.gateway()));
-    jvmOptions.addAll(deployment.config().jvmOptions().getOrDefault(Role.GATEWAY, List.of()));
+    var jvmOptions =
+        new ArrayList<>(
+            JvmOptions.createForGateway(
+                config.gateway(),
+                deployment.config().jvmOptions().getOrDefault(Role.GATEWAY, List.of())));
     jvmOptions.add("-XX:+DisplayVMOutputToStderr");
     Files.createDirectories(directory.getLogFile(id).resolveSibling(""));
     command =
