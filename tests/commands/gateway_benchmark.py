@@ -158,7 +158,17 @@ def read_cpu_seconds(pids: list[int]) -> float:
     return sum(int(row[11]) + int(row[12]) for row in rows) / os.sysconf("SC_CLK_TCK")
 
 
-def run_load(server: Server, case: Case, seconds: int, tls: bool) -> float:
+def pin_busiest_threads(pids: list[int], cpus: list[int]) -> None:
+    """Gives each of the threads that have used the most CPU time one of `cpus`, apart from compilers."""
+    threads = [
+        task for pid in pids for task in Path(f"/proc/{pid}/task").iterdir()
+        if "Compiler" not in (task / "comm").read_text()]
+    threads.sort(key=lambda task: -int((task / "schedstat").read_text().split()[0]))
+    for task, cpu in zip(threads, cpus):
+        os.sched_setaffinity(int(task.name), [cpu])
+
+
+def run_load(server: Server, case: Case, seconds: int, tls: bool, pin_threads: bool) -> float:
     """Returns the keys per second. Any error reply fails the run."""
     key_count = KEY_COUNTS[case.keys]
     command: list[object]
@@ -174,10 +184,21 @@ def run_load(server: Server, case: Case, seconds: int, tls: bool) -> float:
             *["-a", server.credential] * bool(server.credential),
             *["--tls", "--insecure"] * tls, "GET" if case.batch_size == 1 else "MGET",
             *["key:__rand_int__"] * case.batch_size]
-    result = subprocess.run(pin_command(LOAD_CPUS, *command), capture_output=True, text=True, timeout=seconds + 60)
-    rate = re.search(r'Requests/sec:\s+([\d.]+)|__","([\d.]+)"', result.stdout)
-    if result.returncode != 0 or rate is None or re.search("Non-2xx|Socket errors", result.stdout):
-        raise RuntimeError(f"case={case} failed on server={server.name}: {result.stdout}{result.stderr}")
+    with subprocess.Popen(
+        pin_command(LOAD_CPUS, "timeout", "--foreground", seconds + 60, *command), stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT, text=True,
+    ) as process:
+        if pin_threads:
+            children = Path(f"/proc/{process.pid}/task/{process.pid}/children")
+            wait_until(lambda: bool(children.read_text()), "the load generator has started")
+            tasks = Path(f"/proc/{children.read_text().strip()}/task")
+            wait_until(lambda: len(os.listdir(tasks)) > len(LOAD_CPUS), "the load generator has its threads")
+            for thread_id, cpu in zip(sorted(map(int, os.listdir(tasks)), reverse=True), LOAD_CPUS):
+                os.sched_setaffinity(thread_id, [cpu])
+        output = process.communicate()[0]
+    rate = re.search(r'Requests/sec:\s+([\d.]+)|__","([\d.]+)"', output)
+    if process.returncode != 0 or rate is None or re.search("Non-2xx|Socket errors", output):
+        raise RuntimeError(f"case={case} failed on server={server.name}: {output}")
     return float(rate[1] or rate[2]) * case.batch_size
 
 
@@ -187,8 +208,10 @@ def measure_case(servers: list[Server], case: Case, arguments: argparse.Namespac
         for server in servers:
             seconds = arguments.warm_up_seconds if round_index == 0 and server.is_gateway else arguments.seconds
             cpu_seconds = read_cpu_seconds(server.pids)
-            rate = run_load(server, case, seconds, arguments.tls)
+            rate = run_load(server, case, seconds, arguments.tls, arguments.pin_threads)
             samples[server.name].append((rate, (read_cpu_seconds(server.pids) - cpu_seconds) / rate / seconds))
+            if arguments.pin_threads and round_index == 0:
+                pin_busiest_threads(server.pids[:1] if server.is_gateway else server.pids, SERVER_CPUS)
     for name, rows in samples.items():
         rates, costs = zip(*rows[1:])
         print(
@@ -201,6 +224,9 @@ def main() -> None:
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--cases", default="", help="a regular expression for names such as mget_near")
     parser.add_argument("--baseline", type=Path, help="the start script of another build, to measure beside this one")
+    parser.add_argument(
+        "--pin-threads", action="store_true",
+        help="give each busy thread of every server and of the load its own CPU, on a kernel that leaves CPUs idle")
     parser.add_argument("--no-peers", action="store_true")
     parser.add_argument("--valkey-threads", type=int, nargs="+", default=[1, 3])
     parser.add_argument("--rounds", type=int, default=3)

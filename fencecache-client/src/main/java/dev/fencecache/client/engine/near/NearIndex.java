@@ -76,7 +76,9 @@ final class NearIndex {
       while (entry != null && entry.keyHashCode != key.hashCode()) {
         entry = entry.nextInBucket;
       }
-      return entry == null ? 0 : entry.loadArrayHeaders() + entry.loadStream() + entry.loadValueStart();
+      return entry == null
+          ? 0
+          : entry.loadArrayHeaders() + entry.loadStream() + entry.loadValueStart();
     }
     return (entry == null ? 0 : entry.loadFields() + entry.loadStream())
         + (keyBytes == null ? 0 : ((byte[]) keyBytes).length)
