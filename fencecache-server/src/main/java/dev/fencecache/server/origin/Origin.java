@@ -211,7 +211,13 @@ public final class Origin implements ConnectionHandler {
   }
 
   @Override
+  public void onWritable(Connection connection) {
+    reads.sendHeldReplies(connection);
+  }
+
+  @Override
   public void onClose(Connection connection) {
+    reads.removeConnection(connection);
     subscriptions.removeConnection(connection);
     control.removeConnection(connection);
     refusedProbers.remove(connection);

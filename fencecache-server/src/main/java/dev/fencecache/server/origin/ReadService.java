@@ -79,6 +79,14 @@ final class ReadService {
     }
   }
 
+  void sendHeldReplies(Connection connection) {
+    backlog.sendHeldReplies(connection);
+  }
+
+  void removeConnection(Connection connection) {
+    backlog.removeConnection(connection);
+  }
+
   private static @Nullable RequestError checkCount(String name, long count, int maxCount) {
     return count >= 1 && count <= maxCount
         ? null
@@ -193,8 +201,11 @@ final class ReadService {
       if (completedCount == readCount) {
         List<@Nullable Answer> results = new ArrayList<>(readCount);
         chunks.forEach(results::addAll);
-        backlog.recordReply(connection, valueBytes, (long) REPLY_BYTES_PER_RESULT * readCount);
-        connection.send(createReply(results));
+        backlog.sendReply(
+            connection,
+            createReply(results),
+            valueBytes,
+            (long) REPLY_BYTES_PER_RESULT * readCount);
         finishRequest();
       }
     }

@@ -1,13 +1,16 @@
 package dev.fencecache.server.origin;
 
+import dev.fencecache.core.message.Message;
 import dev.fencecache.core.runtime.Connection;
+import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Queue;
 import java.util.WeakHashMap;
 
 /**
  * Bounds the read replies that wait in each connection. Small and large replies have separate
- * limits, because one connection carries the misses of all of a gateway's callers. Confined to the
- * event loop.
+ * limits, because one connection carries the misses of all of a gateway's callers. Large replies
+ * wait outside the connection, so that small ones and probes pass them. Confined to the event loop.
  */
 final class ReplyBacklog {
   private static final int MIN_LARGE_REPLY_BYTES = 64 << 10;
@@ -15,11 +18,14 @@ final class ReplyBacklog {
   /** One large value makes a connection briefly unwritable, which is no reason to refuse. */
   private static final long MAX_EXCESS_BYTES = 4L << 20;
 
-  /** Beyond this, even a read that began earlier loses its reply, or the connection would close. */
+  /** Beyond this, even a read that began earlier loses its reply. */
   private static final long MAX_UNSENT_BYTES = 48L << 20;
 
-  /** The replies that were sent to a connection since it was last seen writable. */
+  private record HeldReply(Message reply, long byteCount) {}
+
+  /** The small replies since a connection was last seen writable, and its waiting large ones. */
   private static final class Excess {
+    final Queue<HeldReply> heldReplies = new ArrayDeque<>();
     long smallReplyBytes;
     long largeReplyBytes;
   }
@@ -48,23 +54,46 @@ final class ReplyBacklog {
             <= (startedInBacklog ? MAX_EXCESS_BYTES : MAX_UNSENT_BYTES);
   }
 
-  /** Call it before the reply is sent. */
-  void recordReply(Connection connection, long valueBytes, long overheadBytes) {
+  /** Sends an admitted reply. A large one waits while the connection is not writable. */
+  void sendReply(Connection connection, Message reply, long valueBytes, long overheadBytes) {
+    sendHeldReplies(connection);
     if (connection.isWritable()) {
+      connection.send(reply);
       return;
     }
     Excess excess = excesses.computeIfAbsent(connection, _ -> new Excess());
     if (valueBytes < MIN_LARGE_REPLY_BYTES) {
       excess.smallReplyBytes += valueBytes + overheadBytes;
+      connection.send(reply);
     } else {
       excess.largeReplyBytes += valueBytes + overheadBytes;
+      excess.heldReplies.add(new HeldReply(reply, valueBytes + overheadBytes));
     }
   }
 
-  private Excess findExcess(Connection connection) {
-    if (connection.isWritable()) {
+  /** Sends large replies for as long as {@code connection} is writable. */
+  void sendHeldReplies(Connection connection) {
+    Excess excess = connection.isWritable() ? excesses.get(connection) : null;
+    if (excess == null) {
+      return;
+    }
+    excess.smallReplyBytes = 0;
+    while (connection.isWritable() && !excess.heldReplies.isEmpty()) {
+      HeldReply held = excess.heldReplies.remove();
+      excess.largeReplyBytes -= held.byteCount();
+      connection.send(held.reply());
+    }
+    if (excess.heldReplies.isEmpty()) {
       excesses.remove(connection);
     }
+  }
+
+  void removeConnection(Connection connection) {
+    excesses.remove(connection);
+  }
+
+  private Excess findExcess(Connection connection) {
+    sendHeldReplies(connection);
     return excesses.getOrDefault(connection, NO_EXCESS);
   }
 }

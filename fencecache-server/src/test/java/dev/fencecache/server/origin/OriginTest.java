@@ -427,6 +427,30 @@ class OriginTest {
   }
 
   @Test
+  void sendsSmallReplyAheadOfLargeOnesThatAwaitConnection() {
+    Key smallKey = Key.of("small");
+    cluster.group.commitWrites(
+        List.of(
+            new Write(KEY, new byte[1_000_000], Write.ANY_VERSION),
+            new Write(smallKey, new byte[1], Write.ANY_VERSION)));
+    var floor = new LogPosition(cluster.group.getHead().historyId(), 0);
+    var connection = new ApplicationConnection();
+    Origin origin = cluster.origins.get("primary-1");
+    connection.writable = false;
+
+    for (int callId = 1; callId <= 3; callId++) {
+      List<Key> keys = List.of(callId < 3 ? KEY : smallKey);
+      origin.onMessage(
+          connection, new ReadRequest(callId, keys, floor, ReadPriority.NORMAL, 0, false));
+      cluster.runMillis(5);
+    }
+    connection.writable = true;
+    origin.onWritable(connection);
+
+    assertThat(connection.callIds).containsExactly(3L, 1L, 2L);
+  }
+
+  @Test
   void requiresPermissionsForReservedKeysAndSubscriptions() {
     var connection = new ApplicationConnection();
     Origin origin = cluster.origins.get("primary-1");
@@ -551,10 +575,12 @@ class OriginTest {
   /** A connection whose credential permits only reads and commits. */
   private static final class ApplicationConnection implements Connection {
     private boolean writable = true;
+    private final List<Long> callIds = new ArrayList<>();
     private final List<ErrorCode> errorCodes = new ArrayList<>();
 
     @Override
     public void send(Message message) {
+      callIds.add(message.callId());
       if (message instanceof ControlMessage.Failure failure) {
         errorCodes.add(failure.error().code());
       }
