@@ -136,7 +136,7 @@ class DirectReadTest {
     answerSource = key -> null;
 
     for (int index = 0; index < 2000; index++) {
-      var unused = startRead("absent:" + index);
+      var _ = startRead("absent:" + index);
       cluster.advanceMillis(1);
     }
 
@@ -181,7 +181,7 @@ class DirectReadTest {
   private void activate() {
     cluster.advanceMillis(250);
     for (int index = 0; index < 100; index++) {
-      var unused = startRead("filler:" + fillerCount++);
+      var _ = startRead("filler:" + fillerCount++);
     }
     cluster.advanceMillis(45);
     calledNodeIds.clear();
