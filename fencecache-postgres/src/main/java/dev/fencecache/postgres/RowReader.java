@@ -63,6 +63,10 @@ final class RowReader {
   private static final Duration MAX_MERGE_DELAY = Duration.ofMillis(1);
   private static final int SHARED_CAPACITY = 4096;
   private static final long MAX_FIRST_QUERY_BYTES = Limits.MAX_VALUE_BYTES;
+
+  /** The event loop signs and encodes a query's values without a pause. */
+  private static final long MAX_MERGED_QUERY_BYTES = 4L * Limits.MAX_VALUE_BYTES;
+
   private static final Duration MAX_DEFERRAL = Duration.ofSeconds(2);
 
   /** Limits the values that have been read and wait for a round. */
@@ -472,12 +476,14 @@ final class RowReader {
       read.failOrDecline("too many reads of large values await PostgreSQL");
     }
 
-    /** Deferred reads leave one query to new reads, and get only one while new reads wait. */
+    /**
+     * One query yields large values about as fast as a client's event loop consumes them. More
+     * would fill the socket buffers ahead of that client's small replies.
+     */
     private boolean canStartDeferredQuery() {
       return !deferredReads.isEmpty()
-          && (reads.isEmpty()
-              ? deferredQueryCount < Math.max(1, maxQueryCount - 1)
-              : deferredQueryCount == 0 && !wasLastQueryDeferred);
+          && deferredQueryCount == 0
+          && (reads.isEmpty() || !wasLastQueryDeferred);
     }
 
     private void startFirstQuery() {
@@ -533,7 +539,10 @@ final class RowReader {
               catalogCache.refreshCatalog(connection);
             }
             return isDeferred
-                ? query.readRows(connection, keys, ReadLimit.MAX_VALUE_BYTES)
+                ? query.readRows(
+                    connection,
+                    keys,
+                    merged.size() == 1 ? ReadLimit.MAX_VALUE_BYTES : MAX_MERGED_QUERY_BYTES)
                 : query.readSmallRows(connection, keys, MAX_FIRST_QUERY_BYTES);
           },
           results -> {
