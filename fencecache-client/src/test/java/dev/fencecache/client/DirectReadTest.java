@@ -136,7 +136,7 @@ class DirectReadTest {
     answerSource = key -> null;
 
     for (int index = 0; index < 2000; index++) {
-      var _ = startRead("absent:" + index);
+      assertThat(startRead("absent:" + index)).isNotCompletedExceptionally();
       cluster.advanceMillis(1);
     }
 
@@ -181,7 +181,7 @@ class DirectReadTest {
   private void activate() {
     cluster.advanceMillis(250);
     for (int index = 0; index < 100; index++) {
-      var _ = startRead("filler:" + fillerCount++);
+      assertThat(startRead("filler:" + fillerCount++)).isNotCompletedExceptionally();
     }
     cluster.advanceMillis(45);
     calledNodeIds.clear();
