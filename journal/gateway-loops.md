@@ -31,11 +31,37 @@ Wrong guess: that a loop's CPU time shows its load. On a contended host a satura
 
 ## Results
 
-[The benchmarks](../docs/benchmarks.md#a-gateway-against-valkey-and-nginx) have the figures of all changes together. They were not measured one by one, and nothing was measured with TLS. An early run with the loops alone gave 1.2 times the old `GET` rate and 1.7 times the pipeline's, and no gain for `MGET`, whose keys all went to the client's loop.
+On a busy Xeon VM, in thousands of keys a second against 2121c4d: `GET` 113 and 87, pipeline 633 and 428, `MGET` 572 and 317, HTTP `GET` 200 and 59 (nginx 131), `batch-get` 784 and 152. Reads that miss the near cache reached 61 and 41 by `GET`, and 236 and 147 by `MGET`. The changes were not measured one by one. An early run with the loops alone gave 1.2 times the old `GET` rate and 1.7 times the pipeline's, and no gain for `MGET`, whose keys all went to the client's loop. [The benchmarks](../docs/benchmarks.md#a-gateway-against-valkey-and-nginx) have the current figures.
 
-Over HTTP the gateway used 3.0 CPUs, and over RESP only 1.8 to 1.9. `schedstat` showed two or three saturated loops on one CPU for seconds, each waiting half of the time or more, while another allowed CPU ran none of them. The other CPUs of the machine were busy, so the guess is that the kernel had stopped searching for an idle one at a wake-up. Valkey's threads spin, and did not suffer from it. Single runs of 4 s with a profiler attached reached 172,000 `GET`s and 1.3 million `MGET` keys a second. The next steps are a run on a quiet machine, and then CPU affinity for saturated loops.
+## The floor and the scheduler
 
-In that profile of `GET`, the kernel has 65% of the CPU and the near cache's memory accesses about 9%, so little is left to gain per request. For `MGET` they have 44% and 25%.
+Over RESP the gateway used only 1.8 of its three CPUs, and `schedstat` showed saturated loops sharing one. The first guess was that the busy machine had stopped the kernel's search for an idle CPU. That was wrong: on a quiet machine, a constant reply in C with three threads used 0.96 to 0.99 CPUs in all three cases, and had 0.5 to 0.9 of Valkey's rate. This VM's kernel packs threads that sleep onto few vCPUs, and Valkey's threads never sleep.
+
+The benchmark therefore has `--pin-threads`, which treats every server and the load alike. The gateway does not pin itself: beside an application's workers, a pinned loop cannot leave a busy CPU.
+
+With pinned threads, a gateway's CPU per key is 1.5 times the floor's for `GET`, and 2.1 times for 16 keys. For `GET`, 0.7 of Valkey's CPU would be 1.3 times the floor.
+
+| Share of the gateway's CPU | `GET` | Pipeline | `MGET` |
+|---|---|---|---|
+| Kernel: one `recv` and one `send`, of which half wakes the caller | 70% | 54% | 48% |
+| Near-cache lookup and freshness check, mostly cache and TLB misses | 9% | 25% | 24% |
+| Parsing, copying the reply, Netty and compilation | 21% | 21% | 28% |
+
+What stands in the way is that lookup. ZGC keeps its heap in shared memory, which gets no huge pages by default, so each of a hit's five objects can cost a nested page walk. A near cache outside the heap would remove that.
+
+| Change | Result |
+|---|---|
+| Prefetch the entry's stream, and the entry of a lone `GET` | Kept. The ratio of user to kernel time fell by a fifth or more in one noisy series. |
+| Generational Shenandoah with huge pages | Dropped. It obtained 50 MB of them, and that ratio did not improve. |
+| `SoftMaxHeapSize` of 160 MiB plus twice the near cache | Kept. A limit of 160 MiB lowered the process from 1,116 to 242 MB, at the same CPU per key. |
+
+Over TLS, nginx's cache did not fill within the warm-up, so it has no figure.
+
+## A second reading
+
+`POST /v1/sync` ignored its request's token. A token that covered a lost commit was thereby exchanged for a valid one, and its session went back without `HISTORYCHANGED`.
+
+Of 18 mutants of the loops, the host session and HTTP, seven survived. Five now have tests. Two still survive and are not in the catalog: a connection that moves with a command pending, and an answer that is delivered on the client's loop. The host gateway's lock has only black-box tests, which the catalog cannot name.
 
 ## Measuring
 

@@ -23,17 +23,19 @@ The gateway used to refuse only the roster's key, since its node credential coul
 
 ## The sale from blocking workers
 
-`worker_sale.json` with shorter phases and two replicas, `--scale 0.03 --cache-count 3 --client-count 2`, without TLS, on 12 CPUs of a busy VM. That is one host with 32 reading workers, each replaced after 1,000 requests. In `deploy`, half of the host's workers are killed for 1 s. One run each:
+[The benchmarks](../docs/benchmarks.md#blocking-callers) have the figures. Of the gateway run's 163 µs per key, the workers take 59, the gateway 45, the store 47 and the cache nodes 10; 94% of keys are near hits. The gateway's share is over twice its cost per request in a closed loop, where many requests share a wake-up.
 
-| | Gateway, RESP | Java client | Valkey, RESP |
-|---|---|---|---|
-| On time in `sale`, and in `deploy` | 100%, 99.79% | 100%, 99.72% | 98.36%, 97.70% |
-| Wrong answers | 0 | 0 | 2,827 |
-| Writes within 100 ms in `sale` | 92.1% | 100% | 100% |
-| Local keys | 94% | 84% | 0 |
-| CPU µs per key in `sale` | 223 | 162 | 231 |
-| Of that: clients, gateway, cache nodes | 80, 52, 19 | 56, 0, 28 | 114, 0, 46 |
+Writes were the weak point. A worker is blocked for a permit and then for a commit, so 32 of them sustain the host's 2,075 writes a second only if an edit takes under 15 ms. In two runs, 0% and 95% of writes were on time. The log had 185 entries a second, and an edit took four entries' time: each call arrived just after an entry had left, waited for it, and then for its own.
 
-Writes are the weak point. A worker is blocked for a permit and then for a commit, and on the built-in store each waits for the log. When the disk was slow, 32 writing workers could not sustain 750 writes a second. In an earlier run, with a cold cache and a busier machine, nearly all writes were late and only 77% of reads were on time. The cause of those late reads was not found.
+| Change to the store | Edits a second from 32 workers in simulated time, with entries of 2, 4 and 6 ms |
+|---|---|
+| None | 2,622, 1,961, 1,308 |
+| A shorter group commit window after draws | No change from 2 ms on, with synchronized workers. The window was the wrong suspect. |
+| Wait 2 ms after an entry with draws, if calls are queued | 3,001, 2,097, 1,496. The workers split into two groups again. |
+| **Wait 2 ms after an entry with several draws** | 3,934, 2,623, 1,963 |
+
+Eight workers on entries of 1 ms lose 16%. In three real runs, at least 99.98% of writes were then on time. The margin is small: a log that takes 6 ms needs more writing workers, or permits that need no log entry.
+
+In `deploy` the gateway misses the Java client's share by about 0.8 points. The cause was not isolated. The runner's workers are threads of a JVM that restarts cold, their CPU rises from 59 to 81 µs per key while the gateway's does not, and Valkey's workers lose more.
 
 `GET` reports no version. The checker first took the placeholder for the version of a write of unknown outcome, and then reported the real one as a violation. The first repair accepted every such answer whose write had no known version, which hid stale values of other machines and values that never committed. Such a write is now placed by time: it follows each write that had committed before it was scheduled. On the built-in store it must also find a free outbox record in its group, and on PostgreSQL a later record of its row. Two overlapping writes that a session sees in both orders still pass.

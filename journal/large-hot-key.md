@@ -38,4 +38,15 @@ Other clients see an edit of such a value up to clients × size / 40 MB/s later,
 
 ## Values of tens of KiB
 
-Without a near cache, each read of a value up to 32 KiB had its own transfer, so a hot one filled its node's link and every other reply queued behind it. A client now remembers 256 keys whose last value had at least 8 KiB, and their concurrent reads share one transfer. A link then holds one value per client and copy. For 100 clients and 30 KiB that is 25 ms at 120 MB/s, by calculation; no real link was filled.
+Without a near cache, each read of a value up to 32 KiB had its own transfer, so a hot one filled its node's link and every other reply queued behind it. A client now remembers 256 keys whose last value had at least 8 KiB, and their concurrent reads share one transfer. A link then holds one value per client and copy. For 100 clients and 30 KiB that is 25 ms at 120 MB/s.
+
+Measured with four nodes, each behind its own first-in-first-out queue of 120 MB/s (`tc htb` on loopback), and a driver that is not in the repository. A hundred clients without a near cache read the hot key 12,000 times a second and others 3,000 times, and the hot key is edited three times a second. Each run measures 5 s on a busy machine.
+
+| Hot value | Demand, MB/s | Other keys' p99, ms | The hot key's p99, ms |
+|---|---|---|---|
+| 1 KiB | 12 | 7.5, 13, 19 | 9, 14, 22 |
+| 30 KiB | 370 | 15, 17, 25 | 13, 16, 30 |
+| 64 KiB | 790 | 14, 14, 18 | 25, 26, 36 |
+| 100 KiB | 1,230 | 16 | 29 |
+
+No read failed. The queue grows with the number of clients, so by calculation 200 clients of 30 KiB reach 50 ms unless hedges avoid it.
