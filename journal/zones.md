@@ -58,6 +58,23 @@ A miss in a zone's copy takes a second round trip. In the runs above, the cache 
 
 Filling all zones when a row is first read would halve the misses of new copies. It was not built, because it sends rows that no reader in those zones may ever ask for.
 
+## Removing that price
+
+At scale 0.5, a quarter of the remote reads missed in their zone, and they were the largest class of late reads. Counting messages at scale 0.06 showed two more causes. These are single runs with 24,000 keys a second.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| A node with 32 calls in progress cost more than another zone's, where the read often missed. On busy cores that added load. | Calls in progress alone no longer divert a read, and the owner precedes the third zone. | 830 hits a second from other zones, on contended cores | 590 |
+| A miss took two round trips. | Clients fetch Bloom filters of their zone's keys, and ask the owner first. | 1,700 leases a second; nodes and library 88.5 µs per key | 520; 84.9 µs, against 81.4 without zones |
+| Copies evicted owned rows, whose miss is a database read. | Copies stay spare entries while the owned rows fit. | 450 database misses a second | 310, against 190 without zones |
+| While an owner was out, its substitute read the database for rows that the third zone had. | It asks that zone first. | Not measured by itself | |
+
+| Other way to save the round trip | Why not |
+|---|---|
+| The zone's node asks the owner | The packets are as many. |
+| Every row in exactly two zones, and no copies by popularity | One round trip and a whole second copy, but a third of the remote reads cross zones: an estimated 0.19 of the bytes. |
+| Filter updates in the feed | A row that a zone lacks is read there about once a minute, so a filter that is 2 to 4 s old is good enough, and needs no state on the node. |
+
 ## Faults
 
 Scale 0.02 with the same processes, on 12 idle cores, one run each. The table has the share of reads answered within 10 ms. No answer broke a promise.
