@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import os
 import random
 import statistics
 import threading
@@ -10,6 +11,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 
 import redis
 
@@ -49,6 +51,12 @@ FROM product_category JOIN product ON id = product_id JOIN offer USING (product_
 WHERE category_id = 1 AND status = 'live' AND published_at <= now()"""
 PAGE_SQL = f"SELECT product_id, price {JOIN_SQL} ORDER BY price, product_id LIMIT 24;"
 COPY_SQL = "CREATE TABLE copy AS SELECT category_id, product_id, price" + JOIN_SQL.replace("category_id = 1", "true")
+DRAWN_JOIN_SQL = JOIN_SQL.replace("category_id = 1", "category_id = :category")
+DRAWN_PAGE_SQL = f"""
+\\set category CASE WHEN random(1, 5) = 1 THEN 1 ELSE int(2 * pow(1000, random(0, 999999) / 1e6)) END
+\\set skipped 24 * (int(pow(20, random(0, 999999) / 1e6)) - 1)
+SELECT product_id, price {DRAWN_JOIN_SQL} ORDER BY price, product_id LIMIT 24 OFFSET :skipped;"""
+DRAWN_COUNT_SQL = f"\nSELECT count(*) {DRAWN_JOIN_SQL};"
 EDIT_SQL = f"\\set id random(2, {PRODUCT_COUNT})\nUPDATE {{}} SET price = 10 + random() * 990 WHERE product_id = :id;"
 
 
@@ -115,6 +123,42 @@ def measure_publication(deployment: Deployment) -> float:
         return max(deployment.collect_samples(time_publication))
 
 
+def draw_page_key() -> str:
+    """Draws a category in proportion to its size, and a page by Zipf's law."""
+    category = 1 if random.random() < 0.2 else int(2 * 1000 ** random.random())
+    return f"listing:{category}:{int(20 ** random.random())}"
+
+
+def read_cpu_seconds(deployment: Deployment) -> float:
+    """Returns the CPU time of this process, the nodes and the server, with their finished children."""
+    server_id = (deployment.database.directory / "postmaster.pid").read_text().split()[0]
+    backend_ids = Path(f"/proc/{server_id}/task/{server_id}/children").read_text().split()
+    tick_count = 0
+    for process_id in ["self", server_id, *backend_ids, *(n["pid"] for n in deployment.cluster.read_nodes().values())]:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            tick_count += sum(map(int, Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()[11:15]))
+    return tick_count / os.sysconf("SC_CLK_TCK")
+
+
+def compare_read_cpu(deployment: Deployment) -> Iterator[Comparison]:
+    """Both sides read one page at a time on each connection, and pay for the idle nodes."""
+    def measure_reads_per_cpu_second(count_reads: Callable[[], float]) -> float:
+        start_s = read_cpu_seconds(deployment)
+        return count_reads() / (read_cpu_seconds(deployment) - start_s)
+
+    def count_sql_reads(script: str) -> float:
+        return deployment.measure_sql_rate(DRAWN_PAGE_SQL + script, "--client=4") * deployment.duration_s
+
+    keys = [draw_page_key() for _ in range(10_000)]
+    with deployment.cluster.connect_gateway() as connection:
+        for start in range(0, len(keys), 100):
+            connection.mget(keys[start:start + 100])
+        rate = measure_reads_per_cpu_second(
+            lambda: len(deployment.collect_samples(lambda: connection.get(random.choice(keys)))))
+    for name, script in {"listing_reads": "", "listing_reads_counted": DRAWN_COUNT_SQL}.items():
+        yield Comparison(name, "per_cpu_s", rate, measure_reads_per_cpu_second(partial(count_sql_reads, script)))
+
+
 def sample_during(action: Callable[[], object], samplers: list[Callable[[], float]]) -> list[list[float]]:
     """Calls each sampler every 10 ms, in a thread of its own, until action ends."""
     def collect_samples(sampler: Callable[[], float]) -> list[float]:
@@ -139,9 +183,8 @@ def observe_load(deployment: Deployment, name: str, action: Callable[[], object]
         return session.execute("SELECT FROM fencecache.listing WHERE state = 'current'").rowcount
 
     def read_page(connection: redis.Redis) -> float:
-        category = 1 if random.random() < 0.2 else int(2 * 1000 ** random.random())
         try:
-            return connection.get(f"listing:{category}:{int(20 ** random.random())}") is not None
+            return connection.get(draw_page_key()) is not None
         except redis.ResponseError:
             return 0
 
@@ -193,6 +236,7 @@ def compare_listings(duration_s: int, run_count: int) -> Iterator[Comparison]:
             miss_ms = statistics.median(sample_edits(deployment, time_miss))
             for name, count_sql in {"listing_miss": "", "listing_miss_counted": f"SELECT count(*) {JOIN_SQL};"}.items():
                 yield Comparison(name, "ms", miss_ms, deployment.measure_sql_latency(PAGE_SQL + count_sql))
+            yield from compare_read_cpu(deployment)
             page_ms, row_ms = (measure_visibility(deployment, key) for key in ["listing:1:1", "offer:1"])
             yield Comparison("listing_visibility", "ms", page_ms, row_ms)
             yield Comparison("listing_publication", "ms", measure_publication(deployment), row_ms)
