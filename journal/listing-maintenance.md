@@ -6,45 +6,62 @@ A category page goes through a join table and filters on other tables' columns. 
 
 ## Options
 
-| Option | Result in `model/listings.pml` |
+| Option | Result |
 |---|---|
 | The trigger runs the join | Unsound: one transaction links a product while another makes it live, and neither sees the other (`JOIN_IN_TRIGGER`). |
-| Rounds update an entry table, and invalidate the pages when it changes | Unsound once maintenance is deferred: caches extend the old page past the write (`INVALIDATION_FOLLOWS_INDEX`). |
-| **Rounds update the entries in the batch's own transaction, or else invalidate the whole view and mark it as behind** | No violation. |
-| Run the join at each miss | Not modelled. Nothing would invalidate the value. It is now the fallback below. |
+| Update an entry table later, and invalidate the pages when it changes | Unsound by itself: caches extend the old page past the write, and a probe accepts it (`PROBE_IGNORES_LISTING`). |
+| Rounds update the entries in the batch's own transaction (fe91e712) | Sound, but every commit, permit, primary read and invalidation waited for it, and all listings shared one core. At 2,500 to 2,900 edits a second, rounds took 150 to 570 ms. |
+| Leave a transaction with unapplied changes out of the batch | Not built. A later write to the same row could get an earlier position. |
+| Workers apply most changes, and the round the rest | Not built. The rest is what arrives during a step, so it grows with the rate and is serial again. |
+| **Steps are ordinary writers, and only probes and commits to the listing's tables wait for them** | No violation in `model/listing_probes.pml`. |
+| A floor of its own for each listing | Not built. No probe would wait, but sessions, tokens and gateways would have to carry "this listing's floor is not known yet". |
 
-The first model had no failover, and found that a catch-up needs no invalidation at its end. That was wrong: an answer counts as valid back to its key's last invalidation, so a failover would keep a page with lost writes (`CATCH_UP_ENDS_SILENTLY`).
+The first model had no failover, and found that a catch-up needs no invalidation at its end. That was wrong: an answer counts as valid back to its key's last invalidation, so a failover would keep a page with lost writes (`CATCH_UP_ENDS_SILENTLY`). The second model first had positions and versions as numbers, and its search did not finish. With two flags per answer instead, it allows any number of rounds.
 
 ## Choices in the implementation
 
 - **A queue beside the outbox.** Changes in the outbox would travel to every cache node as invalidations of keys that do not exist, and a backlog must outlive its truncation.
-- **A later snapshot than the batch's.** The join need not see exactly the batch, only one snapshot that includes it. So the round's other steps did not change.
-- **The round's own transaction id joins its snapshot.** A page's invalidation is then an ordinary outbox row, and versions, forks and cleanup needed no new case.
 - **Changes lead to roots.** Entries could instead be indexed by each table's join columns. That handles a view whose own table is `category`, but needs an index per table, and cannot split the change of a seller with 100,000 products into steps.
+- **Shares are lists, not roots.** Each list then changes in one transaction and one snapshot, and helpers never write the same row. In exchange, every share repeats the join up to the key's table. A listing with one list gains nothing.
+- **The step's own transaction deletes the changes, and commits after its helpers.** Shares need no cursor, so their number can differ from step to step.
+- **A receipt has a second position.** One later position would have made every commit to a listing's table inexact, and so cost its fill and its numbered delete.
 - **No user's type in the entries.** A sort column of an enum type would make `DROP TYPE` fail in the user's migration.
 - **A limit on rows, and a timeout only as a backstop.** With a timeout alone, an overloaded server would invalidate its listings and so get more load.
 
-## The cost of a round
+## Where a step's time goes
 
-One million products, 2,000 categories of up to 200,000, and 20 pages of 24. Each edit gives a random product a random price, and about 36% of the products are on some page. These are single runs of `append_batch` on a shared machine.
+One million products, 2,000 categories of up to 200,000, and 20 pages of 24. Each edit gives a random product a random price, and about 36% of the products are on some page. This is one run of 40 steps of 200 edits on one connection of a busy machine, from `pg_stat_statements`.
 
-| Variant | 1 edit | 200 edits | 2,000 edits |
-|---|---|---|---|
-| Scan each changed list before and after (a busy machine, with a base cost of 6 ms) | 10 ms | 107 ms | 735 ms |
-| **Store the pages' digests and the last shown item** (base cost 0.5 ms) | 2.3 ms | 50 ms | 460 ms |
-| Edits that change no entry | 2.2 ms | 12 ms | 88 ms |
+| Part | µs per edit | µs per item of a build |
+|---|---|---|
+| Find the roots | 11 | 1 |
+| Join them | 38 | 16 |
+| Compare with the stored entries | 38 | 8 |
+| Replace entries | 29 | 15 |
+| Scan the changed lists, and record their pages | 332 | 1 |
 
-The two scans were 85% of the first variant. We expected them to read only the index, but random edits leave almost no page of the table all-visible. Invalidating all pages of a changed list instead is no way out: by our estimate, 20 outbox rows cost as much as the scan.
+A step also has a fixed cost of about 2.5 ms. For comparison, the writer's batched `UPDATE` costs 42 µs a row, and `CREATE TABLE AS` of the join 2 µs.
 
-Rounds are serial, so one listing keeps up with about 4,000 such edits a second, and several listings share that. One run of `scripts/bench-postgres listings --seconds 8` at commit 7bd50a61, on 6 vCPUs, agrees:
+**What stands in the way is the scan.** It takes 2.1 µs per item, and 0.28 µs directly after a `VACUUM`: random edits leave almost no page of the entry table all-visible, so each index entry costs a random heap fetch. An earlier variant scanned each list before and after; storing the pages' digests and the last shown item halved that. Without any scan, an edit would cost about 130 µs. These ways to avoid it are not built:
 
-| Edits a second | Share of the time in which the listing was current |
+| Way | Estimated cost |
 |---|---|
-| 2,500 | 100% |
-| 5,000 | 54% |
-| 7,300 | 28% |
+| Invalidate every page of a changed list | 20 outbox rows, which cost as much as the scan, and three times the misses |
+| Store one item per page with its rank, and shift the ranks | About 25 µs a list, but a fifth more invalidations once the ranks drift |
+| Store the shown items' digests, and seek each new item's neighbour | About 150 µs and 4 KB of WAL a list, and a scan for ties and NULL |
 
-In that run the first build took 61 s, and a rebuild after a `GRANT` 37 s. A miss took 4.0 ms, and the writers had 80% of their reference rate.
+Three connections make up for it. These are runs of `scripts/bench-postgres listings` on 10 shared vCPUs; [the manual](../docs/benchmarks.md#listings) has the current figures.
+
+| | In rounds | In steps |
+|---|---|---|
+| A build of a million items | 52 s | 21 to 24 s |
+| Current while writers make about 5,000 and 7,400 edits a second | 54% and 28%, on 6 vCPUs | 100% and 100% |
+
+A probe waits for up to two steps, whose length grows without bound as the rate nears the capacity. That is the remaining delay.
+
+## The edit that took 4.2 s to show
+
+The benchmark showed this for a plain view, beside a listing's load. We blamed the rounds, but none in those seconds took 200 ms, and 5,000 products at 200 edits a second showed it too. The counters had 28 fence reads in 4.2 s, one per reuse interval. After `DB.SYNC` a read asks the primary for the key's fence. The client served its near entry although the fence showed a later write, since the entry met the session's floor, and stored it again. That renewed it until the staleness floor passed it. The fix is one comparison in `ReadOperation`.
 
 ## A listing that is behind
 
@@ -52,9 +69,8 @@ At first its reads waited and failed. Then any `GRANT` or new column came to inv
 
 | Change | Result |
 |---|---|
-| A rebuild compares entries instead of deleting them all | 30 s instead of 48 s for a million items, and almost no WAL. Half of the rest is the join, root by root; `CREATE TABLE AS` needs 2 to 3 s. |
-| A miss runs the join | A page of the largest category takes under 1 ms in plain SQL, and its count 440 ms. So this serves a quiet shop, and not a sale. |
+| A rebuild compares entries instead of deleting them all | 30 s instead of 48 s for a million items, and almost no WAL. |
+| A miss runs the join | A page of the largest category takes under 1 ms in plain SQL, and its count 440 ms. On one connection, every page waited behind such counts. |
+| Four connections, and one running join per key | Eight readers had 99.7% of their reads served during a rebuild, in one run. The capacity is still that of the joins, so this does not serve a sale. |
 
-The join's value has no invalidation, so the read writes its own key. Our first draft wrote it only after the join. A writer could then commit, probe, get the old position because nothing was in the outbox, and be answered by a slow read that was already running.
-
-Not tried: several connections for a rebuild or a round, split by the hash of the root or the key.
+The join's value has no invalidation, so the read writes its own key. Our first draft wrote it only after the join. A writer could then commit, probe, get the old position because nothing was in the outbox, and be answered by a slow read that was already running. The differential test cannot catch that, because it never probes during a read; `ListingStepIT` does.

@@ -47,6 +47,11 @@ class ListingInstallIT extends ListingFixture {
           order_by: aggregate=a has no field=sum | "aggregate": {"a": {"table": "review", "on": ["product_id"], "count": true}}, "order_by": ["a.sum"]
           embed=e cannot compare with "now"     | "embed": {"e": {"table": "offer", "on": ["product_id"], "where": {"ends_at": {">": "now"}}}}
           ancestors=a: on=[slug] of the form    | "ancestors": {"a": {"on": ["slug"]}}
+          views.v.distinct must be used with    | "distinct": true
+          distinct: table=offer has no column=x | "join": {"j": {"table": "offer", "on": ["product_id"]}}, "distinct": {"on": ["j.x"]}
+          views.v.where.or must be an array of  | "where": {"or": [{"rank": 1}]}
+          views.v.where.or[1] must be an object | "where": {"or": [{"rank": 1}, {}]}
+          has "ancestors", so on must map its   | "join": {"j": {"table": "offer", "on": ["product_id"], "ancestors": {"on": ["stock"]}}}
           reference=r needs "page"              | "reference": {"r": {"view": "listing", "on": ["id", "rank"], "page": 5}}
           """)
   void namesFieldOfRefusedView(String expectedCause, String fields) throws SQLException {

@@ -64,6 +64,48 @@ class ListingStepIT extends ListingFixture {
   }
 
   @Test
+  void commitsToOtherTableDuringStepAndSuspendsListingWhenStepIsLate() throws SQLException {
+    changeOwnSchema(
+        """
+        ALTER FUNCTION fencecache.end_listing_step RENAME TO end_without_wait;
+        CREATE FUNCTION fencecache.end_listing_step(step fencecache.listing_step) RETURNS void
+        LANGUAGE sql SET lock_timeout = 0 AS 'SELECT pg_advisory_xact_lock(1); SELECT fencecache.end_without_wait(step)'
+        """);
+    LogPosition start = origin.probe();
+    Connection stall = beginTransaction("SELECT pg_advisory_xact_lock(1)");
+    runSql("DELETE FROM offer WHERE product_id = 1");
+    TestOrigin.waitUntil(
+        () ->
+            queryLong(connection, "SELECT count(*) FROM pg_locks WHERE objid = 1 AND NOT granted")
+                == 1);
+
+    origin.commit(TestOrigin.createWrite("seller:2", "{\"name\": \"Bee\"}"));
+
+    assertThat(origin.listInvalidations(start)).containsExactly("seller:2", "listing:*");
+    assertThat(readFresh(origin, COUNT_KEY)).isEqualTo("4");
+    stall.commit();
+    awaitListings(origin);
+    assertThat(readProductIds(origin, "listing:7:1:1")).containsExactly(2, 3);
+  }
+
+  @Test
+  void appliesSharesOfHelpersThatFail() throws SQLException {
+    changeOwnSchema(
+        """
+        ALTER FUNCTION fencecache.apply_listing_share RENAME TO apply_in_any_transaction;
+        CREATE FUNCTION fencecache.apply_listing_share(step fencecache.listing_step, share_index integer) RETURNS void
+        LANGUAGE sql AS 'SELECT 1 / (step.transaction_id = pg_current_xact_id())::integer;
+                         SELECT fencecache.apply_in_any_transaction(step, share_index)'
+        """);
+
+    runSql("INSERT INTO product_category SELECT 1, id FROM generate_series(100, 299) id");
+
+    awaitListings(origin);
+    assertThat(queryLong(connection, "SELECT sum(item_count) FROM fencecache.listing_summary"))
+        .isEqualTo(205);
+  }
+
+  @Test
   void keepsChangesOfFailedStepAndExcludesItsHelpers() throws Exception {
     closeResource(origin);
     runSql("DELETE FROM offer WHERE product_id = 1");
