@@ -2,36 +2,64 @@
 
 ## Problem
 
-The goals were 99.9% on time at 2.4 million reads/s with 25,000 writes/s on 32 vCPUs, and no collapse above the highest rate. [Batching](open-loop-batching.md) moved the highest rate to between 1.2 and 1.8 million. Both goals are missed.
+The goals were 99.9% on time at 2.4 million reads/s with 25,000 writes/s on 32 vCPUs, half the CPU of 2121c4d at 400,000, and the on-time share of 31cc311 in restarts of 80 nodes. All three are missed. [load-shedding.md](load-shedding.md) covers the collapse above the highest rate.
 
-## Where the CPU goes
+## Where the time goes
 
-`sale_capacity.json` at 53715282, one run per layout, in cores. The hypervisor took up to 8% in the late phases, so their on-time shares say little.
+`sale_capacity.json` with TLS, 12 nodes and 12 clients at 2fb721dc, single runs. Threads are given as cores running + cores waiting in a run queue.
 
-| Reads/s | 12 nodes: on time | Clients | Nodes | 4 nodes: on time | Clients | Nodes |
+| Reads/s | On time | p50, p99, ms | All processes | Callers | Client loops | Node loops |
 |---|---|---|---|---|---|---|
-| 400,000 | 99.997% | 8.0 | 4.5 | 99.983% | 6.4 | 3.1 |
-| 1,200,000 | 99.891% | 12.0 | 5.2 | 99.970% | 11.0 | 3.8 |
-| 1,800,000 | 98.0% | 14.8 | 5.3 | 93.6% | 14.5 | 4.1 |
-| 2,400,000 | 89.5% | 17.1 | 4.9 | 2.0% | 21.4 | 3.7 |
-| 2,700,000 | 18.0% | 20.0 | 3.8 | | | |
-| 1,800,000 while a quarter of the nodes restart | 88.0% | 14.8 | 6.6 | 8.4% | 21.5 | 3.9 |
+| 400,000 | 99.997% | 0.5, 3.5 | 14.8 | 1.9 + 0.9 | 4.6 + 0.8 | 3.7 + 0.7 |
+| 1,800,000 | 96.4% | 0.6, 19 | 21.7 | 4.9 + 2.3 | 6.9 + 3.1 | 4.5 + 3.2 |
+| 2,400,000 | 84%; in other runs up to 96% | 1.2, 72 | 23.8 | 6.5 + 4.1 | 7.5 + 3.7 | 4.4 + 4.0 |
 
-The store, replicas and relays add 3.5 cores. A further key costs a client about 4.5 µs, its generator included, and a node almost nothing. The client's profile is flat, and its hottest addresses are cache misses: the session's floors, the near entry, and the value that the generator compares.
+**Late reads wait for a CPU while eight or more are idle.** At 2.4 million, 12 threads wait on average, and a client's loop is runnable 93% of the time. The guest kernel packs woken threads onto few vCPUs (`sched_vcpu_pack`). No lock, disk or protocol step shows in the waits. A node holds its exclusive lock for a quarter of its CPU time.
 
-## The collapse
+A further key costs a client 3.7 µs, down from 4.5. A near hit needs about three dependent cache misses, or 0.3 µs. A client's profile at 150,000 keys/s, with 85% local keys:
 
-With 12 nodes, the generators fall behind by 600 ms and the clients' collectors take three cores. The rate recovers within the next phase. With four nodes it did not recover at 1.8 million: reads waited for over a second, database reads rose from 3 to 78 per 1,000 keys, and each node used one of its two event loops' worth of CPU. The cause was not found. Two candidates are the nodes' exclusive lock under preemption, and a feed that falls 750 ms behind, after which every read goes remote.
+| Part | Share |
+|---|---|
+| The generator: drawing, comparing every byte, logging, and its own wake-ups | 25% |
+| Near lookups, over half of it waiting for the session's floor and the entry | 19% |
+| Sockets, TLS and wake-ups of the event loop | 17% |
+| Remote reads: routing, decoding, admission to the near cache | 22% |
+| Commits and the feed | 4% |
+| Compiler, collector and the rest | 13% |
+
+No method has over 5%. At 400,000 reads/s the same code is three to four times slower per key, because each wake-up finds the processor's caches cold ([wake-up-cost.md](wake-up-cost.md)).
+
+## Changes
+
+The shares are of a client's profile, before and after. The changes were not timed one by one.
+
+| Change | Share |
+|---|---|
+| The generator's heap follows its allocation rate, about 1 KiB per key. This is the runner's gain, not the library's. | Collector 16% to 4%; with the next row, 3.9 to 0.9 cores at 2.4 million |
+| A session's table of floors is reused instead of allocated again, and reads skip the floor of their prefix | The lookup's share did not fall |
+| The watchdog scans arrays instead of a linked queue | 3.7% to 0.3% |
+| Timeouts have their own queue, so a hedge timer does not sort them | About 2.5% to under 1% |
+
+## Restarts of many nodes
+
+`flat_popularity.json` at scale 0.06 with 50 nodes on 20 vCPUs, ten restarts of a quarter in one run. In the two seconds in which the JVMs start, 75% to 96% of reads are on time, and otherwise about 99%. The runner of 31cc311 hid those seconds by starting nodes at idle priority.
+
+With TLS a start takes about 2.7 s of CPU under the profiler, of which the compilers have 41%. The first load then needs another 2 s of compilation. A warm-up before the first read would only move that work into the same two seconds, and a new node gets 1/32 of its reads anyway. So none was built, and a node's first reads still cost about 2.5 times the steady CPU. Only Netty's self-test for the admin port was removed (5% of a start).
 
 ## What failed
 
 | Change | Result |
 |---|---|
-| After a backlog of 250 ms, refuse reads behind one of 4 ms (909d2c45) | No gain: 1.9% on time at 3.6 million, against 6.4% in an earlier run. One pause of the event loop then caused further refusals. Reverted. |
-| A second generator thread for overdue reads | The generator's p99 lateness at 2.4 million fell from 27 to 18 ms, in runs with different hosts, and the on-time share did not rise. It stays, because the limit should be the library's. |
+| A scheduler slice of 0.3 ms for the event loops, set from outside | 95.7% against 96.0% at 2.4 million, and 98.4% against 98.5% in the marketplace. In the restarts, 97.5% to 98.1% against 96.4% to 98.4%. |
+| No [congestion delay](batch-delay.md) | 94.2% against 96.0%, with more steal time |
+| A generator that wakes every 1 ms instead of 0.5 | 7% of a client's CPU at 400,000 reads/s, but no more reads on time |
+| [A delay of 4 ms for reads](open-loop-batching.md#a-longer-delay-for-reads) | A fifth of the CPU at 400,000 reads/s, and nothing at 2.4 million |
+| A second generator thread for overdue reads | Its p99 lateness fell from 27 to 18 ms, and the on-time share did not rise. It stays, because the limit should be the library's. |
+
+**Wrong guesses** about the collapse with four nodes were their exclusive lock and a stalled feed. Four nodes now keep about 2 million reads a second on time in an overload, and recover at once.
 
 ## Not tried
 
-- A limit on remote reads in progress that follows their completion rate. Today's limit of 65,536 is over a second of work.
-- Floors of reads shared by a process's busy sessions. With 1,667 sessions their tables take about 50 MB per client, by calculation.
-- Deltas in the feed. A client would still allocate each new value, and on one machine the feed's bytes are not the limit.
+- Several event loops per client. A loop is the first thread to saturate, but more threads would also wait more.
+- Floors of reads shared by a process's sessions. Their lookups are 8% of a client with 1,667 sessions, partly hidden behind the entry's cache miss.
+- An ahead-of-time cache trained with the optimizing compiler under full load.
