@@ -28,6 +28,9 @@ final class ClientWarmUp {
   /** They cost the cluster nothing, and the JVM optimizes a method only after 15,000 calls. */
   private static final int NEAR_READS_PER_ROUND = 32;
 
+  /** Such a read links the code of a miss, and of a read after a write in SQL. */
+  private static final int ROUNDS_PER_DATABASE_READ = 256;
+
   private static final long ROUND_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
 
   /** More misses than this show a cluster with a fault, which needs no further load. */
@@ -37,6 +40,7 @@ final class ClientWarmUp {
   private final SessionState state;
   private final Session session;
   private final long deadlineNanos;
+  private int roundCount;
 
   ClientWarmUp(FenceCacheClient client, Duration timeout) {
     client.guard.checkBlockingAllowed();
@@ -83,6 +87,10 @@ final class ClientWarmUp {
       Future<?> read = session.getAsync(batch.get(count % batch.size()));
       wasNearHit = read.isDone();
       awaitResult(read);
+    }
+    if (++roundCount % ROUNDS_PER_DATABASE_READ == 0) {
+      awaitResult(session.getAsync(batch.get(0), ReadOptions.primary()));
+      awaitResult(session.observeDatabaseCommitsAsync());
     }
     awaitResult(session.getAllBinaryAsync(batch, ReadOptions.defaults()));
   }
