@@ -56,11 +56,12 @@ final class RowReader {
 
   /**
    * A query costs as much as about this many further keys. Fewer keys wait for the running queries,
-   * for at most {@link #MAX_MERGE_DELAY}.
+   * and after a query of several reads for as long again as it took. The wait ends {@link
+   * #MAX_MERGE_DELAY} after that query's start. A single caller never waits.
    */
   private static final int MIN_CONCURRENT_KEY_COUNT = 16;
 
-  private static final Duration MAX_MERGE_DELAY = Duration.ofMillis(1);
+  private static final Duration MAX_MERGE_DELAY = Duration.ofMillis(2);
   private static final int SHARED_CAPACITY = 4096;
   private static final long MAX_FIRST_QUERY_BYTES = Limits.MAX_VALUE_BYTES;
 
@@ -399,7 +400,9 @@ final class RowReader {
             Comparator.<DeferredRead>comparingInt(deferred -> deferred.read.keys.size())
                 .thenComparingLong(DeferredRead::deadlineNanos));
     private @Nullable Timer mergeTimer;
-    private long mergeDeadlineNanos;
+    private long firstQueryStartNanos;
+    private long mergeDelayNanos;
+    private boolean wasFirstQueryMerged;
     private int waitingKeyCount;
     private int queryCount;
     private int deferredQueryCount;
@@ -445,10 +448,8 @@ final class RowReader {
 
     /** Returns whether the waiting reads are left to a later call of {@link #startQueries}. */
     private boolean delayFirstQuery() {
-      long delayNanos = mergeDeadlineNanos - context.getClock().readNanos();
-      if (queryCount == deferredQueryCount
-          || waitingKeyCount >= MIN_CONCURRENT_KEY_COUNT
-          || delayNanos <= 0) {
+      long delayNanos = mergeDelayNanos - (context.getClock().readNanos() - firstQueryStartNanos);
+      if (mergeDelayNanos == 0 || delayNanos <= 0 || waitingKeyCount >= MIN_CONCURRENT_KEY_COUNT) {
         return false;
       }
       if (mergeTimer == null) {
@@ -461,6 +462,14 @@ final class RowReader {
                 });
       }
       return true;
+    }
+
+    private void setMergeDelay(long delayNanos) {
+      mergeDelayNanos = delayNanos;
+      if (mergeTimer != null) {
+        mergeTimer.cancel();
+        mergeTimer = null;
+      }
     }
 
     private void refuseOverdueReads() {
@@ -493,11 +502,9 @@ final class RowReader {
         keyCount += merged.getLast().keys.size();
         waitingKeyCount -= merged.getLast().keys.size();
       }
-      mergeDeadlineNanos = context.getClock().readNanos() + MAX_MERGE_DELAY.toNanos();
-      if (mergeTimer != null) {
-        mergeTimer.cancel();
-        mergeTimer = null;
-      }
+      firstQueryStartNanos = context.getClock().readNanos();
+      wasFirstQueryMerged = merged.size() > 1;
+      setMergeDelay(MAX_MERGE_DELAY.toNanos());
       merged.sort(Comparator.comparingInt(read -> read.keys.size()));
       startQuery(
           merged,
@@ -590,6 +597,10 @@ final class RowReader {
     private void finishQuery(boolean isDeferred) {
       queryCount--;
       deferredQueryCount -= isDeferred ? 1 : 0;
+      if (!isDeferred && queryCount == deferredQueryCount) {
+        long elapsedNanos = context.getClock().readNanos() - firstQueryStartNanos;
+        setMergeDelay(wasFirstQueryMerged ? Math.min(mergeDelayNanos, 2 * elapsedNanos) : 0);
+      }
       startQueries();
       isolatedQueuesByPrefix.values().removeIf(ReadQueue::isIdle);
     }
