@@ -32,7 +32,6 @@ public final class DeploymentCheck {
       SELECT concat((pg_control_system()).system_identifier, '/', current_database()) AS database,
              current_setting('fsync')::boolean AS has_fsync,
              current_setting('autovacuum')::boolean AS has_autovacuum,
-             current_setting('hot_standby_feedback')::boolean AS has_feedback,
              quote_ident(current_user) AS role_name,
              pg_has_role('pg_read_all_stats', 'USAGE') AS sees_replication
       """);
@@ -238,11 +237,6 @@ public final class DeploymentCheck {
       }
       if (standby.isPromotable() && !server.isTrue("has_fsync")) {
         addFinding(Severity.ERROR, label + FSYNC_PROBLEM);
-      }
-      if (!server.isTrue("has_feedback")) {
-        addFinding(
-            Severity.WARNING,
-            label + " has hot_standby_feedback=off: reads that it cancels go to the primary");
       }
     } catch (SQLException e) {
       addFinding(Severity.WARNING, label + " is unreachable: " + Sql.describeFailure(e));

@@ -33,8 +33,6 @@ public final class ServerGroup implements AutoCloseable {
       List.of(
           "fsync = on",
           "full_page_writes = on",
-          "hot_standby_feedback = on",
-          // Feedback must arrive while a standby delays its replay.
           "wal_receiver_status_interval = 1s",
           "wal_retrieve_retry_interval = 200ms");
 
