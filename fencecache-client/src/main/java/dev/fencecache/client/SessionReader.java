@@ -73,4 +73,9 @@ record SessionReader(ClientEngine engine, SessionState state) implements PartSou
   public long recheckStaleness(Answer answer) {
     return engine.recheckStaleness(answer);
   }
+
+  @Override
+  public long findListedPosition(Answer answer) {
+    return engine.findListedPosition(answer);
+  }
 }

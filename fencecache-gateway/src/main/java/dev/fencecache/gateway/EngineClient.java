@@ -128,4 +128,9 @@ public final class EngineClient implements ClusterClient, SessionFloors {
   public long recheckStaleness(Answer answer) {
     return engine.recheckStaleness(answer);
   }
+
+  @Override
+  public long findListedPosition(Answer answer) {
+    return engine.findListedPosition(answer);
+  }
 }

@@ -105,6 +105,11 @@ final class ForwardingClient implements ClusterClient {
     return client.recheckStaleness(answer);
   }
 
+  @Override
+  public long findListedPosition(Answer answer) {
+    return client.findListedPosition(answer);
+  }
+
   private <T> ResultCallback<T> forwardResult(ResultCallback<T> callback) {
     return Callbacks.of(
         result -> results.sendTask(() -> callback.onResult(result)),

@@ -36,7 +36,8 @@ final class ListingBypass {
     String key = view.keyPrefix() + target.primaryKey();
     try {
       List<Row> starts =
-          Sql.queryRows(connection, BEGIN_SQL, view.keyPrefix(), target.definitionId(), key);
+          Sql.queryRows(
+              connection, BEGIN_SQL, view.keyPrefix(), target.catalog().definitionId(), key);
       if (starts.isEmpty()) {
         return new Untracked(view);
       }
@@ -45,7 +46,7 @@ final class ListingBypass {
               .get(VALUE_RESULT_INDEX)
               .getFirst();
       Sql.runStatements(connection, END_SQL, key);
-      return RowQuery.decodeResult(view, row);
+      return RowQuery.decodeResult(view, target.catalog().getTemplateFlags(view), row);
     } catch (SQLException e) {
       // A migration.
       if (!Sql.hasState(e, "3F", "42", "55006")) {

@@ -56,7 +56,7 @@ final class RowQuery {
   record Blocked(Definition definition, String detail) implements Result {}
 
   /** The listing's entries are not served, for the reason {@code delay}. */
-  record Behind(CachedView view, String definitionId, String primaryKey, String delay)
+  record Behind(CachedView view, TableCatalog catalog, String primaryKey, String delay)
       implements Result {
     Key key() {
       return Key.of(view.keyPrefix() + primaryKey);
@@ -389,16 +389,13 @@ final class RowQuery {
     budget.remainingBytes -=
         rows.stream().mapToLong(row -> row.getLong("total_bytes")).max().orElseThrow();
     keepReturnedKeys(connection, definition, rows);
+    int templateFlags = catalog.getTemplateFlags(definition);
     var results = new Result[rows.size()];
     for (Row row : rows) {
       results[(int) row.getLong("index") - 1] =
           definition instanceof CachedView view && !row.isNull("delay")
-              ? new Behind(
-                  view,
-                  catalog.definitionId(),
-                  row.getString("primary_key"),
-                  row.getString("delay"))
-              : decodeResult(definition, row);
+              ? new Behind(view, catalog, row.getString("primary_key"), row.getString("delay"))
+              : decodeResult(definition, templateFlags, row);
     }
     return List.of(results);
   }
@@ -441,7 +438,7 @@ final class RowQuery {
                 .formatted(definition.keyPrefix(), problem));
   }
 
-  static Result decodeResult(Definition definition, Row row) {
+  static Result decodeResult(Definition definition, int templateFlags, Row row) {
     // A write that follows the end of a history gets its version from the next one.
     if (hasReturnedKey(definition, row) || row.isTrue("follows_history")) {
       return new Untracked(definition);
@@ -456,7 +453,7 @@ final class RowQuery {
         && view.hasTemplates()
         && value.length <= Limits.MAX_VALUE_BYTES) {
       try {
-        value = TemplateEncoder.encodeTemplate(value);
+        value = TemplateEncoder.encodeTemplate(value, templateFlags);
       } catch (IllegalArgumentException e) {
         return new Refused(
             definition,

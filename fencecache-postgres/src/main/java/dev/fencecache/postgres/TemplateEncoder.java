@@ -16,7 +16,7 @@ final class TemplateEncoder {
    *
    * @param value JSON in which each reference is its key between two NUL bytes
    */
-  static byte[] encodeTemplate(byte[] value) {
+  static byte[] encodeTemplate(byte[] value, int flags) {
     int[] delimiters =
         IntStream.range(0, value.length).filter(index -> value[index] == 0).toArray();
     var text = new ByteArrayOutputStream(value.length);
@@ -32,6 +32,6 @@ final class TemplateEncoder {
       textStart = keyEnd + 1;
     }
     text.write(value, textStart, value.length - textStart);
-    return ViewTemplate.encode(text.toByteArray(), textOffsets, keys);
+    return ViewTemplate.encode(text.toByteArray(), textOffsets, keys, flags);
   }
 }

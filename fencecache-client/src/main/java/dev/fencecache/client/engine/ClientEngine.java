@@ -409,6 +409,11 @@ public final class ClientEngine {
     return rule.computeAgeNanos(answer, clock.readNanos(), clock.readWallMillis());
   }
 
+  /** See {@code ProbeWindow.findListedPosition}. */
+  public long findListedPosition(Answer answer) {
+    return prober.getWindow().findListedPosition(answer);
+  }
+
   private void submitProbe(
       SessionState session,
       long timeoutNanos,

@@ -72,6 +72,10 @@ final class Part {
     }
   }
 
+  boolean hasTemplateFlag(int flag) {
+    return template != null && template.hasFlag(flag);
+  }
+
   /** Returns the size of the part's JSON without the values of its references. */
   int countOwnBytes() {
     return template == null ? getPlainJson().length : template.getTextLength();

@@ -14,4 +14,7 @@ public interface PartSource {
 
   /** Returns an earlier answer's present age, or a negative number if it has expired. */
   long recheckStaleness(Answer answer);
+
+  /** See {@code ProbeWindow.findListedPosition}. */
+  long findListedPosition(Answer answer);
 }

@@ -10,8 +10,10 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.ViewTemplate;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Parts have different ages, so a referenced row can seem absent although it existed whenever
  * the reference did. A reference becomes {@code null} only once each of the two answers is proven
- * through the other's write. Until then, the older one is read again with that floor.
+ * through the other's write. Until then, the older one is read again with that floor. A listing
+ * changes at a later position than its rows, so a reference from or to one also needs a probe that
+ * follows the other part's write.
  *
  * <p>Used by one thread at a time, since one batch is in flight at a time.
  */
@@ -39,6 +43,10 @@ public final class ViewExpansion {
   private final List<Part> queuedParts = new ArrayList<>();
   private @Nullable LogPosition repeatFloor;
   private int passCount;
+  private boolean needsProbe;
+
+  /** The pairs of a referrer and an absent target that were both read again after a probe. */
+  private final Set<List<Part>> probedReferences = new HashSet<>();
 
   private ViewExpansion(
       PartSource source, ReadRequirement requirement, Consumer<List<ViewOutcome>> callback) {
@@ -100,6 +108,7 @@ public final class ViewExpansion {
 
   /** Delivers the outcomes, unless a part must be read again. */
   private void checkTrees(List<PartTree> trees) {
+    needsProbe = false;
     var agesNanos = new long[trees.size()];
     for (int index = 0; index < agesNanos.length; index++) {
       PartTree tree = trees.get(index);
@@ -122,7 +131,7 @@ public final class ViewExpansion {
       readQueuedParts(
           0,
           new ReadRequirement(
-              requirement.maxStalenessNanos(),
+              needsProbe ? 0 : requirement.maxStalenessNanos(),
               primaryOnly,
               requirement.timeoutNanos(),
               repeatFloor));
@@ -136,6 +145,10 @@ public final class ViewExpansion {
     if (referrer.getAnswer().historyId() != target.getAnswer().historyId()) {
       repeatRead(tree, referrer);
       repeatRead(tree, target);
+    } else if (canListingLag(referrer, target) && probedReferences.add(List.of(referrer, target))) {
+      needsProbe = true;
+      repeatRead(tree, referrer);
+      repeatRead(tree, target);
     } else if (target.getAnswer().validThrough() < referrer.earliestValidFrom) {
       raiseRepeatFloor(referrer);
       repeatRead(tree, target);
@@ -143,6 +156,19 @@ public final class ViewExpansion {
       raiseRepeatFloor(target);
       repeatRead(tree, referrer);
     }
+  }
+
+  /** Returns whether one of the parts can be a listing that lacks the other's write. */
+  private boolean canListingLag(Part referrer, Part target) {
+    long position =
+        Math.max(
+            referrer.hasTemplateFlag(ViewTemplate.IS_LISTING) ? target.earliestValidFrom : 0,
+            referrer.hasTemplateFlag(ViewTemplate.REFERS_TO_LISTING)
+                ? referrer.earliestValidFrom
+                : 0);
+    return position > 0
+        && (source.findListedPosition(referrer.getAnswer()) < position
+            || source.findListedPosition(target.getAnswer()) < position);
   }
 
   private void raiseRepeatFloor(Part newer) {

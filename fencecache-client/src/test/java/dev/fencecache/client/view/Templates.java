@@ -12,6 +12,10 @@ public final class Templates {
 
   /** Encodes ASCII text in which each reference is its key in angle brackets. */
   public static byte[] encodeTemplate(String source) {
+    return encodeTemplate(source, 0);
+  }
+
+  static byte[] encodeTemplate(String source, int flags) {
     String[] segments = source.split("[<>]", -1);
     var text = new StringBuilder(segments[0]);
     var textOffsets = new int[segments.length / 2];
@@ -21,6 +25,6 @@ public final class Templates {
       keys.add(Key.of(segments[2 * index + 1]));
       text.append(segments[2 * index + 2]);
     }
-    return ViewTemplate.encode(text.toString().getBytes(US_ASCII), textOffsets, keys);
+    return ViewTemplate.encode(text.toString().getBytes(US_ASCII), textOffsets, keys, flags);
   }
 }

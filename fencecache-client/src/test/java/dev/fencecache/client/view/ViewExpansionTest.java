@@ -87,6 +87,41 @@ class ViewExpansionTest {
   }
 
   @Test
+  void probesBeforeListingRefersToAbsentRow() {
+    source.templateFlags = ViewTemplate.IS_LISTING;
+    source.listedPosition = source.putRow("page", "[<card>]");
+    source.putRow("card", "1");
+    source.putRow("card", null);
+    source.probeListener = () -> source.putRow("page", "[]");
+
+    assertThat(getText(expandKey("page"))).as("page after a delete").isEqualTo("[]");
+  }
+
+  @Test
+  void probesBeforeReferredListingIsAbsent() {
+    source.templateFlags = ViewTemplate.REFERS_TO_LISTING;
+    source.putRow("page", "{<detail>}");
+    source.probeListener = () -> source.putRow("detail", "1");
+
+    assertThat(getText(expandKey("page"))).isEqualTo("{1}");
+  }
+
+  @Test
+  void probesOnceForNullInListingUntilEarlierProbesCoverIt() {
+    source.templateFlags = ViewTemplate.IS_LISTING;
+    source.putRow("page", "[<card>]");
+    long deletePosition = source.putRow("card", null);
+
+    assertThat(getText(expandKey("page"))).isEqualTo("[null]");
+    source.listedPosition = deletePosition;
+    source.putRow("page", "[<card>,1]");
+    assertThat(getText(expandKey("page"))).isEqualTo("[null,1]");
+
+    assertThat(source.batches)
+        .containsExactly("[page]", "[card]", "[page, card]", "[page]", "[card]");
+  }
+
+  @Test
   void acceptsAbsentRowAlthoughEachReadRaisesValidFrom() {
     source.putRow("page", "{<seller>}");
     source.reportsHeadAsValidFrom = true;
@@ -206,11 +241,15 @@ class ViewExpansionTest {
     long position = 1;
     long stalenessFloor;
     boolean reportsHeadAsValidFrom;
+    long listedPosition;
+    int templateFlags;
     Runnable batchListener = () -> {};
+    Runnable probeListener = () -> {};
     private final Map<String, TreeMap<Long, String>> rows = new HashMap<>();
 
     long putRow(String key, String text) {
-      rows.computeIfAbsent(key, unused -> new TreeMap<>()).put(++position, text);
+      rows.putIfAbsent(key, new TreeMap<>());
+      rows.get(key).put(++position, text);
       return position;
     }
 
@@ -219,6 +258,9 @@ class ViewExpansionTest {
         List<Key> keys, ReadRequirement requirement, Consumer<List<ReadOutcome>> callback) {
       assertThat(keys).hasSizeLessThanOrEqualTo(1000);
       batchListener.run();
+      if (requirement.maxStalenessNanos() == 0) {
+        probeListener.run();
+      }
       batches.add(keys.toString());
       requirements.add(requirement);
       callback.accept(keys.stream().map(key -> readRow(key.toString(), requirement)).toList());
@@ -227,6 +269,11 @@ class ViewExpansionTest {
     @Override
     public long recheckStaleness(Answer answer) {
       return answer.validThrough() < stalenessFloor ? -1 : position - answer.validThrough();
+    }
+
+    @Override
+    public long findListedPosition(Answer answer) {
+      return listedPosition;
     }
 
     private ReadOutcome readRow(String key, ReadRequirement requirement) {
@@ -248,7 +295,7 @@ class ViewExpansionTest {
         answer =
             new Answer(
                 1,
-                Templates.encodeTemplate(text),
+                Templates.encodeTemplate(text, templateFlags),
                 ViewTemplate.markVersion(version),
                 validFrom,
                 validThrough);

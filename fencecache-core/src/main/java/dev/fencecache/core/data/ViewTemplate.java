@@ -7,7 +7,7 @@ import java.util.List;
  * The cached value of a view that has references: JSON text from which the referenced values are
  * left out, and their keys. Immutable.
  *
- * <pre>referenceCount:int32 (textOffset:int32 keyLength:int16 key)* text</pre>
+ * <pre>flags:int8 referenceCount:int24 (textOffset:int32 keyLength:int16 key)* text</pre>
  *
  * <p>Users' values are arbitrary bytes, so a template is marked outside its value: by a bit of the
  * answer's version, which every cache stores and the origin signs. No row's version reaches it.
@@ -19,6 +19,13 @@ public final class ViewTemplate {
   /** The most distinct keys of one expansion, counting its root. */
   public static final int MAX_KEY_COUNT = 1000;
 
+  /** The flag of a listing's value, which changes at a later position than its rows. */
+  public static final int IS_LISTING = 1;
+
+  /** The flag of a value that can refer to an absent key of a listing. */
+  public static final int REFERS_TO_LISTING = 2;
+
+  private static final int MAX_REFERENCE_COUNT = (1 << 24) - 1;
   private static final long VERSION_FLAG = 1L << 62;
   private static final int REFERENCE_HEADER_BYTES = Integer.BYTES + Short.BYTES;
 
@@ -68,10 +75,17 @@ public final class ViewTemplate {
     return encoding;
   }
 
+  /** Like the other form, with a union of {@link #IS_LISTING} and {@link #REFERS_TO_LISTING}. */
+  public static byte[] encode(byte[] text, int[] textOffsets, List<Key> keys, int flags) {
+    byte[] encoding = encode(text, textOffsets, keys);
+    encoding[0] = (byte) flags;
+    return encoding;
+  }
+
   /** Decodes a result of {@link #encode}, which must not be modified afterwards. */
   public static ViewTemplate decode(byte[] encoding) {
     ByteBuffer buffer = ByteBuffer.wrap(encoding);
-    var textOffsets = new int[buffer.getInt()];
+    var textOffsets = new int[buffer.getInt() & MAX_REFERENCE_COUNT];
     var keys = new Key[textOffsets.length];
     for (int index = 0; index < keys.length; index++) {
       textOffsets[index] = buffer.getInt();
@@ -85,6 +99,10 @@ public final class ViewTemplate {
   /** Returns the referenced keys in text order. There can be none, and a key can repeat. */
   public List<Key> getKeys() {
     return keys;
+  }
+
+  public boolean hasFlag(int flag) {
+    return (encoding[0] & flag) != 0;
   }
 
   /** Returns the size of the text in bytes, without the referenced values. */

@@ -67,4 +67,9 @@ public interface ClusterClient {
 
   /** Returns an earlier answer's present age, or a negative number if it is past the deadline. */
   long recheckStaleness(Answer answer);
+
+  /** See {@code ProbeWindow.findListedPosition}. The default proves nothing. */
+  default long findListedPosition(Answer answer) {
+    return 0;
+  }
 }

@@ -41,6 +41,11 @@ final class PacedPartSource implements PartSource {
     return queue.getClient().recheckStaleness(answer);
   }
 
+  @Override
+  public long findListedPosition(Answer answer) {
+    return queue.getClient().findListedPosition(answer);
+  }
+
   /** Returns whether the connection may hold {@code answer} until {@link #releaseBytes}. */
   boolean tryReserve(FreshAnswer answer) {
     int byteCount = KeyRead.countValueBytes(answer.getAnswer());

@@ -124,6 +124,11 @@ public final class SharedSessionClient implements ClusterClient {
     return local.recheckStaleness(answer);
   }
 
+  @Override
+  public long findListedPosition(Answer answer) {
+    return local.findListedPosition(answer);
+  }
+
   /** Returns a requirement that also covers every write that was committed before {@code probe}. */
   private static ReadRequirement addProbe(ReadRequirement requirement, LogPosition probe) {
     LogPosition minimum = requirement.minimum();

@@ -3,6 +3,7 @@ package dev.fencecache.postgres.schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.ViewTemplate;
 import dev.fencecache.postgres.jdbc.IsolationLevel;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
@@ -163,6 +164,24 @@ public record TableCatalog(
             .toList();
     return "a key has none of the installed forms %s; \"fencecache postgres install\" adds a table or view"
         .formatted(forms);
+  }
+
+  /** Returns the flags of the {@link ViewTemplate}s of {@code definition}. */
+  public int getTemplateFlags(Definition definition) {
+    if (!(definition instanceof CachedView view)) {
+      return 0;
+    }
+    // A list is never absent.
+    boolean refersToListing =
+        view.listAllReferences().stream()
+            .map(reference -> findDefinition(Key.of(CachedView.toKeyPrefix(reference.viewName()))))
+            .anyMatch(
+                found ->
+                    found instanceof CachedView target
+                        && target.listing() != null
+                        && !target.list());
+    return (view.listing() == null ? 0 : ViewTemplate.IS_LISTING)
+        | (refersToListing ? ViewTemplate.REFERS_TO_LISTING : 0);
   }
 
   Optional<Definition> findView(String name) {

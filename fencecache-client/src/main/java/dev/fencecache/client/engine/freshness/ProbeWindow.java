@@ -1,5 +1,6 @@
 package dev.fencecache.client.engine.freshness;
 
+import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Lineage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,9 +30,14 @@ public final class ProbeWindow {
    * A probed position, with both clocks as read before the probe was sent.
    *
    * @param firstSeenAtNanos about when the primary first reported this position
+   * @param knownPosition one that existed before the probe was sent
    */
   private record Sample(
-      long sentAtNanos, long sentAtWallMillis, long position, long firstSeenAtNanos) {
+      long sentAtNanos,
+      long sentAtWallMillis,
+      long position,
+      long firstSeenAtNanos,
+      long knownPosition) {
     /** The wall clock covers a suspend, and the monotonic clock a backward step. */
     long computeAgeNanos(long nowNanos, long nowWallMillis) {
       return Math.max(
@@ -77,8 +83,9 @@ public final class ProbeWindow {
    *
    * @param receivedAtNanos used only by {@link #estimateLagNanos}
    */
-  ProbeWindow addSample(
-      long sentAtNanos, long sentAtWallMillis, long position, long receivedAtNanos) {
+  ProbeWindow addSample(Prober.Ticket ticket, long position, long receivedAtNanos) {
+    long sentAtNanos = ticket.sentAtNanos();
+    long sentAtWallMillis = ticket.sentAtWallMillis();
     var retained = new ArrayList<Sample>(samples.length + 1);
     long firstSeenAtNanos =
         receivedAtNanos - Math.min(receivedAtNanos - sentAtNanos, MAX_REPLY_DELAY_NANOS);
@@ -96,7 +103,9 @@ public final class ProbeWindow {
         && sentAtNanos - retained.get(count - 2).sentAtNanos() < MIN_SAMPLE_SPACING_NANOS) {
       retained.remove(count - 1);
     }
-    retained.add(new Sample(sentAtNanos, sentAtWallMillis, position, firstSeenAtNanos));
+    retained.add(
+        new Sample(
+            sentAtNanos, sentAtWallMillis, position, firstSeenAtNanos, ticket.knownPosition()));
     return new ProbeWindow(
         lineage, openingPosition, adoptionPosition, retained.toArray(new Sample[0]));
   }
@@ -122,6 +131,19 @@ public final class ProbeWindow {
       }
     }
     return UNKNOWN_AGE;
+  }
+
+  /**
+   * Returns a position such that every listing, at the {@code validThrough} of {@code answer},
+   * reflects the rows that were written through it. Returns 0 if no sample proves one.
+   */
+  public long findListedPosition(Answer answer) {
+    for (int index = samples.length - 1; index >= 0 && answer.historyId() == historyId; index--) {
+      if (samples[index].position() <= answer.validThrough()) {
+        return samples[index].knownPosition();
+      }
+    }
+    return 0;
   }
 
   /**

@@ -30,8 +30,9 @@ public final class Prober {
   /** Longer than a failover of the primary. */
   private static final long OUTAGE_NANOS = Duration.ofMillis(2500).toNanos();
 
-  /** The order and time at which a probe was sent. */
-  public record Ticket(long sequence, long sentAtNanos, long sentAtWallMillis) {}
+  /** The order and time at which a probe was sent, and the newest sample's position then. */
+  public record Ticket(
+      long sequence, long sentAtNanos, long sentAtWallMillis, long knownPosition) {}
 
   /** Waits for a probe. */
   public interface Waiter {
@@ -137,7 +138,10 @@ public final class Prober {
   /** Must be called before the probe is sent, so that no delay can make its sample look newer. */
   public Ticket issueTicket() {
     return new Ticket(
-        nextSequence++, context.getClock().readNanos(), context.getClock().readWallMillis());
+        nextSequence++,
+        context.getClock().readNanos(),
+        context.getClock().readWallMillis(),
+        window.getNewestPosition());
   }
 
   /**
@@ -167,12 +171,7 @@ public final class Prober {
     }
     if (ticket.sequence() >= newestSampleSequence) {
       newestSampleSequence = ticket.sequence();
-      window =
-          current.addSample(
-              ticket.sentAtNanos(),
-              ticket.sentAtWallMillis(),
-              result.position(),
-              context.getClock().readNanos());
+      window = current.addSample(ticket, result.position(), context.getClock().readNanos());
     }
     var answered = new ArrayList<Waiter>();
     for (Map.Entry<Waiter, Long> entry : waiters.entrySet()) {
