@@ -1,3 +1,4 @@
+import contextlib
 import json
 import time
 from collections.abc import Callable
@@ -144,3 +145,30 @@ def test_write_that_a_temporary_outbox_trigger_discards_is_noticed(database: Dat
         DROP TRIGGER discard ON fencecache.outbox""")
 
     assert wait_until(lambda: connection.get("product:1") != old_value, 6)
+
+
+@expect_failure("the writer looks for foreign objects in its own snapshot")
+def test_write_with_older_snapshot_than_a_temporary_outbox_trigger_is_noticed(
+    database: Database, cluster: Cluster
+) -> None:
+    database.run_sql("CREATE TABLE product (id int PRIMARY KEY, price int); INSERT INTO product VALUES (1, 10)")
+    database.run_sql("CREATE FUNCTION discard_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'")
+    database.serve_table("product", cluster)
+    connection = cluster.connect_gateway()
+    old_value = connection.get("product:1")
+
+    with database.open_session() as writer, database.open_session() as owner:
+        writer.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE product")
+        # No round runs while the trigger exists.
+        owner.execute("SELECT pg_advisory_lock('fencecache.batch'::regclass::integer, 0)")
+        owner.execute(
+            "CREATE TRIGGER discard BEFORE INSERT ON fencecache.outbox FOR EACH ROW EXECUTE FUNCTION discard_row()")
+        writer.execute("UPDATE product SET price = 77; COMMIT")
+        owner.execute("DROP TRIGGER discard ON fencecache.outbox")
+
+    def is_updated() -> bool:
+        with contextlib.suppress(redis.ResponseError):
+            return connection.get("product:1") != old_value
+        return False
+
+    assert wait_until(is_updated, 6)

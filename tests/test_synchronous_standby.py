@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 import redis
-from harness import Cluster, Database, wait_until
+from harness import Cluster, Database, expect_failure, wait_until
 from harness.gateway import put_value
 from test_promotion import install_table, retry_command, retry_put, start_copy, wait_for_warning
 
@@ -63,6 +63,27 @@ def test_commit_is_refused_while_unlisted_standby_replaces_silent_unpromotable_o
         assert "an unlisted standby streams" in wait_for_refusal(cluster)
     finally:
         send_signal(process_ids, signal.SIGCONT)
+
+
+@expect_failure("a failed poll leaves the earlier list of WAL senders in effect", is_race=True)
+def test_commit_is_refused_while_polls_fail_and_unlisted_standby_streams(
+        database: Database, cluster: Cluster, start_standby: StandbyStarter) -> None:
+    install_table(database, cluster)
+    cluster.start_nodes("--postgres-url", database.url)
+    retry_put(cluster, "product:2", "{}")
+    with database.open_session() as session, session.transaction():
+        # Polls read this view, and rounds do not.
+        session.execute("ALTER VIEW pg_stat_wal_receiver SET (security_barrier = false)")
+        standby = Database(database.directory.with_name("unlisted"))
+        try:
+            start_copy(database, standby, "--write-recovery-conf")
+            wait_until(lambda: database.run_sql("SELECT 1 FROM pg_stat_replication WHERE replay_lsn > '0/0'"), "WAL")
+
+            with suppress(redis.ResponseError):
+                put_value(cluster.connect_gateway(), "product:1", "{}")
+                raise AssertionError("the commit was acknowledged")
+        finally:
+            standby.run_program("pg_ctl", "stop", "--mode=immediate", check=False)
 
 
 def test_logical_subscriber_confirms_no_commit(
