@@ -144,6 +144,25 @@ class DirectReadTest {
   }
 
   @Test
+  void pausesWhileManyReadsOverlap() {
+    startClient(0);
+    answerSource =
+        key -> {
+          for (int index = 0; index < 10; index++) {
+            assertThat(startRead("other")).isNotCompletedExceptionally();
+          }
+          return readDatabase(key);
+        };
+
+    for (int index = 0; index < 2000; index++) {
+      assertThat(startRead("absent:" + index)).isNotCompletedExceptionally();
+      cluster.advanceMillis(1);
+    }
+
+    assertThat(calledNodeIds).hasSizeBetween(1, 400);
+  }
+
+  @Test
   void fillsNearCache() {
     cluster.database.putRow("a", "old");
     startClient(1 << 20);

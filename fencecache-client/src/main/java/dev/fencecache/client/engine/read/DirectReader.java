@@ -19,6 +19,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,10 @@ public final class DirectReader {
   /** After an inactive time this long, the connections close. */
   private static final long IDLE_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** The pause after a period in which most direct reads only added a round trip. */
+  /** With more concurrent reads, a direct one costs more than a share of their packet. */
+  private static final long MAX_OVERLAPS_PER_HIT = 4;
+
+  /** The pause after a period in which most direct reads failed or overlapped with many others. */
   private static final long BACKOFF_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** An older entry needs the {@link Revalidator}, and therefore the event loop. */
@@ -61,6 +65,7 @@ public final class DirectReader {
   private final Counter fallbackCounter;
   private final Queue<Hit> hits = new ConcurrentLinkedQueue<>();
   private final AtomicInteger fallbackCount = new AtomicInteger();
+  private final LongAdder overlapCount = new LongAdder();
   private final AtomicBoolean active = new AtomicBoolean();
   private volatile DirectRoutes.@Nullable Table table;
   private volatile boolean closed;
@@ -102,6 +107,8 @@ public final class DirectReader {
       } finally {
         locked.set(false);
       }
+    } else if (fresh == null && table != null) {
+      overlapCount.increment();
     }
     if (fresh == null) {
       reader.readRemotely(session, key, requirement, nowNanos, callback);
@@ -208,9 +215,11 @@ public final class DirectReader {
       return;
     }
     if (tickIndex == TICKS_PER_PERIOD) {
-      boolean mostlyFailed = fallbackCount.getAndSet(0) > hitCount;
-      if (mostlyFailed || hitCount < MIN_READ_COUNT / 2) {
-        deactivate(mostlyFailed ? BACKOFF_NANOS : TICK_NANOS);
+      long overlaps = overlapCount.sumThenReset();
+      boolean wasteful =
+          fallbackCount.getAndSet(0) > hitCount || overlaps > MAX_OVERLAPS_PER_HIT * hitCount;
+      if (wasteful || hitCount < MIN_READ_COUNT / 2) {
+        deactivate(wasteful ? BACKOFF_NANOS : TICK_NANOS);
         return;
       }
       hitCount = 0;
