@@ -1,9 +1,16 @@
 package dev.fencecache.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.postgres.jdbc.Sql;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 
 /** Links the products of {@link ViewFixture} to categories, and gives them offers and reviews. */
@@ -71,6 +78,23 @@ abstract class ListingFixture extends ViewFixture {
         .results()
         .map(match -> Integer.valueOf(match.group(1)))
         .toList();
+  }
+
+  /** Asserts that the function for applications computes the values that {@code origin} serves. */
+  void assertSameInFallback(TestOrigin origin, String... keys) throws SQLException {
+    assertThat(readValues(connection, List.of(keys), 1))
+        .isEqualTo(Stream.of(keys).map(key -> readFresh(origin, key)).toList());
+  }
+
+  static List<String> readValues(Connection session, List<String> keys, int maxReaderCount)
+      throws SQLException {
+    var values = new ArrayList<String>();
+    String query = "SELECT fencecache.read_values(?, ?::int) AS value";
+    for (var row : Sql.queryRows(session, query, keys.toArray(String[]::new), maxReaderCount)) {
+      byte[] value = row.findBytes("value");
+      values.add(value == null ? null : new String(value, UTF_8));
+    }
+    return values;
   }
 
   /** Returns the error of a read, or an empty text. */

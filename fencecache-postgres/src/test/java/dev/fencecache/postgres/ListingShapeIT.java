@@ -48,6 +48,7 @@ class ListingShapeIT extends ListingFixture {
     assertThat(readFresh(origin, "french:"))
         .isEqualTo("[{\"title\":\"Lamp\"},{\"title\":\"Pomme\"}]");
     assertThat(readFresh(origin, "prices:1")).isEqualTo("[{\"price\":15},{\"price\":10}]");
+    assertSameInFallback(origin, "cheapest:7:1", "cheapest:7:3", "french:", "prices:1");
 
     runSql(
         """
@@ -88,6 +89,7 @@ class ListingShapeIT extends ListingFixture {
             """,
             isBehind);
     assertThat(readProductIds(origin, "tree:1")).containsExactly(1, 2, 3);
+    assertSameInFallback(origin, "tree:1", "tree:2", "tree:8");
 
     runSql("UPDATE node SET parent_id = 2 WHERE id = 3");
     assertThat(readProductIds(origin, "tree:1")).containsExactly(1);

@@ -1,6 +1,5 @@
 package dev.fencecache.postgres;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,7 +7,6 @@ import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.Installer;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -124,16 +122,5 @@ class ReadValuesIT extends ListingFixture {
     assertThatThrownBy(() -> readValues(application, List.of("page:42"), 1))
         .hasMessageContaining("permission denied for table");
     assertThat(origin.listInvalidations(start)).isEmpty();
-  }
-
-  private static List<String> readValues(Connection session, List<String> keys, int maxReaderCount)
-      throws SQLException {
-    var values = new ArrayList<String>();
-    String query = "SELECT fencecache.read_values(?, ?::int) AS value";
-    for (var row : Sql.queryRows(session, query, keys.toArray(String[]::new), maxReaderCount)) {
-      byte[] value = row.findBytes("value");
-      values.add(value == null ? null : new String(value, UTF_8));
-    }
-    return values;
   }
 }

@@ -173,8 +173,9 @@ class ViewShapeIT extends ListingFixture {
         .isEqualTo("{\"total_count\":1,\"items\":[{\"id\":1}]}");
   }
 
-  /** Compares the values of the join with those of the entries. */
+  /** Compares the values of the join and of the fallback with those of the entries. */
   private void assertSameWhileBehind(TestOrigin origin, String... keys) throws SQLException {
+    assertSameInFallback(origin, keys);
     List<String> values = Stream.of(keys).map(key -> readFresh(origin, key)).toList();
     Connection stall = beginTransaction("SELECT FROM fencecache.listing FOR KEY SHARE");
     runSql("SELECT fencecache.record_bulk_write(ARRAY(SELECT key_prefix FROM fencecache.listing))");
