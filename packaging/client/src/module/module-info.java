@@ -3,6 +3,7 @@ module dev.fencecache.client {
   exports dev.fencecache.client;
   exports dev.fencecache.client.exception;
   exports dev.fencecache.client.micrometer;
+  exports dev.fencecache.client.opentelemetry;
   // For ErrorCode.
   exports dev.fencecache.core.data;
   // For TransportSettings and TlsContexts.
@@ -15,6 +16,7 @@ module dev.fencecache.client {
   requires jdk.management;
   requires jdk.unsupported;
   requires org.slf4j;
+  requires static io.opentelemetry.api;
   requires static jdk.jfr;
   requires static micrometer.core;
 }

@@ -1,6 +1,7 @@
 package dev.fencecache.client;
 
 import dev.fencecache.client.engine.ClientEngine;
+import dev.fencecache.client.internal.CallTracer;
 import dev.fencecache.client.internal.ClientInternals;
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.metrics.Metrics;
@@ -16,6 +17,11 @@ final class ClientAccessor implements ClientInternals.Accessor {
   @Override
   public Metrics getMetrics(FenceCacheClient client) {
     return client.getMetrics();
+  }
+
+  @Override
+  public void setTracer(FenceCacheClient client, CallTracer tracer) {
+    client.guard.tracer = tracer;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.fencecache.client;
 
 import dev.fencecache.client.engine.ClientEngine;
+import dev.fencecache.client.internal.CallTracer;
 import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.transport.NettyRuntime;
@@ -20,6 +21,7 @@ final class EventLoopGuard {
   private final long defaultTimeoutNanos;
   private final ClientEngine engine;
   final Clock clock;
+  volatile @Nullable CallTracer tracer;
 
   EventLoopGuard(NodeContext context, ClientEngine engine, Duration defaultTimeout) {
     this.engine = engine;
@@ -39,13 +41,18 @@ final class EventLoopGuard {
   /**
    * Returns {@code future}, which from now on ends by its timeout whatever the event loop does.
    *
+   * @param operationName for the tracer
    * @param timeoutNanos 0 for the client's timeout
    * @param requestId that of a commit, and null for any other call
    */
   <T> ClientFuture<T> enforceTimeout(
-      ClientFuture<T> future, long timeoutNanos, @Nullable UUID requestId) {
+      String operationName, ClientFuture<T> future, long timeoutNanos, @Nullable UUID requestId) {
     if (watchdog != null && !future.isDone()) {
       watchdog.addCall(future, resolveTimeoutNanos(timeoutNanos), requestId);
+      CallTracer currentTracer = tracer;
+      if (currentTracer != null) {
+        currentTracer.traceCall(operationName, future);
+      }
     }
     return future;
   }

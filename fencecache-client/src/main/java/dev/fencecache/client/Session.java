@@ -400,7 +400,7 @@ public sealed class Session permits FenceCacheClient {
     } else {
       engine.read(session.state, key, requirement, future);
     }
-    return guard.enforceTimeout(future, requirement.timeoutNanos(), null);
+    return guard.enforceTimeout("get", future, requirement.timeoutNanos(), null);
   }
 
   private <K> ClientFuture<List<KeyResult>> startReadAll(
@@ -426,19 +426,19 @@ public sealed class Session permits FenceCacheClient {
     } else {
       engine.readAll(session.state, convertedKeys, requirement, callback);
     }
-    return guard.enforceTimeout(future, requirement.timeoutNanos(), null);
+    return guard.enforceTimeout("getAll", future, requirement.timeoutNanos(), null);
   }
 
   private ClientFuture<Void> startObservation(long timeoutNanos) {
     var future = new ResultFuture<LogPosition, Void>(guard, position -> null);
     selectSession().observeCommits(List.of(), timeoutNanos, future);
-    return guard.enforceTimeout(future, timeoutNanos, null);
+    return guard.enforceTimeout("observeDatabaseCommits", future, timeoutNanos, null);
   }
 
   private ClientFuture<String> startDraw() {
     var future = new ResultFuture<List<Permit>, String>(guard, permits -> permits.get(0).format());
     engine.drawPermits(1, future);
-    return guard.enforceTimeout(future, 0, null);
+    return guard.enforceTimeout("drawPermit", future, 0, null);
   }
 
   private CommitResult awaitCommit(Transaction transaction) {
@@ -458,7 +458,7 @@ public sealed class Session permits FenceCacheClient {
             ? new CommitOptions(/* ordersKeys= */ false, null, future::isDone)
             : CommitOptions.ORDERED;
     engine.commit(session.state, transaction.registerCall(future), options, future);
-    return guard.enforceTimeout(future, 0, transaction.getRequestId());
+    return guard.enforceTimeout("commit", future, 0, transaction.getRequestId());
   }
 
   private final class ReadFuture extends ClientFuture<ReadResult> implements ReadCallback {

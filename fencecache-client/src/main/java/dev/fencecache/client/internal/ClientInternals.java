@@ -19,6 +19,8 @@ public final class ClientInternals {
 
     Metrics getMetrics(FenceCacheClient client);
 
+    void setTracer(FenceCacheClient client, CallTracer tracer);
+
     FenceCacheClient.Builder setSeeds(FenceCacheClient.Builder builder, Membership membership);
 
     FenceCacheClient.Builder setRuntime(FenceCacheClient.Builder builder, NodeContext runtime);
@@ -56,6 +58,10 @@ public final class ClientInternals {
   /** Returns every counter and gauge. */
   public static Metrics getMetrics(FenceCacheClient client) {
     return getAccessor().getMetrics(client);
+  }
+
+  public static void setTracer(FenceCacheClient client, CallTracer tracer) {
+    getAccessor().setTracer(client, tracer);
   }
 
   private static Accessor getAccessor() {

@@ -2,14 +2,22 @@ package dev.fencecache.client.micrometer;
 
 import dev.fencecache.client.ClientStatistics;
 import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.engine.operation.ViewMeters;
 import dev.fencecache.client.internal.ClientInternals;
 import dev.fencecache.core.metrics.MetricId;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 
 /**
  * Reports a client's statistics to Micrometer, under the standard cache meter names where they
@@ -20,6 +28,13 @@ import java.util.function.ToLongFunction;
  * }</pre>
  */
 public final class FenceCacheMetrics implements MeterBinder {
+  private static final Duration[] DURATION_BOUNDS =
+      LongStream.of(1, 2, 5, 10, 20, 50, 100, 500)
+          .mapToObj(Duration::ofMillis)
+          .toArray(Duration[]::new);
+
+  // Spring Boot binds to each of an application's registries in turn.
+  private final CompositeMeterRegistry registries = new CompositeMeterRegistry();
   private final FenceCacheClient client;
   private final String cacheName;
 
@@ -50,6 +65,31 @@ public final class FenceCacheMetrics implements MeterBinder {
     Gauge.builder("cache.size", client, FenceCacheMetrics::readNearCacheSize)
         .tag("cache", cacheName)
         .register(registry);
+    ClientInternals.getEngine(client).getCounters().setViewMeters(createViewMeters(registry));
+  }
+
+  private ViewMeters createViewMeters(MeterRegistry registry) {
+    registries.add(registry);
+    return new ViewMeters(
+        new ViewMeters.Factory() {
+          @Override
+          public LongConsumer createTimer(String view, String source) {
+            Timer timer =
+                Timer.builder("fencecache.client.read.duration")
+                    .tags("cache", cacheName, "view", view, "source", source)
+                    .serviceLevelObjectives(DURATION_BOUNDS)
+                    .register(registries);
+            return nanos -> timer.record(nanos, TimeUnit.NANOSECONDS);
+          }
+
+          @Override
+          public LongConsumer createNearHitCounter(String view) {
+            Counter counter =
+                registries.counter(
+                    "fencecache.client.view.near.hits", "cache", cacheName, "view", view);
+            return count -> counter.increment((double) count);
+          }
+        });
   }
 
   private FunctionCounter.Builder<FenceCacheClient> createCounter(

@@ -3,6 +3,7 @@ package dev.fencecache.launcher.node;
 import static java.util.Objects.requireNonNull;
 
 import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.engine.operation.ViewMeters;
 import dev.fencecache.client.internal.ClientInternals;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.gateway.EngineClient;
@@ -52,6 +53,9 @@ final class GatewayServer implements RoleServer {
             .nearCacheBytes(config.nearCacheMemory().byteCount())
             .connectTimeout(Duration.ZERO)
             .build();
+    ClientInternals.getEngine(client)
+        .getCounters()
+        .setViewMeters(ViewMeters.createForNode(environment.runtime().getMetrics()));
     var local = new EngineClient(ClientInternals.getEngine(client));
     if (config.sharedSession()) {
       sharedSession =

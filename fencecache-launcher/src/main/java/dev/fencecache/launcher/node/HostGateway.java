@@ -3,6 +3,7 @@ package dev.fencecache.launcher.node;
 import static java.util.Objects.requireNonNull;
 
 import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.engine.operation.ViewMeters;
 import dev.fencecache.client.internal.ClientInternals;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
@@ -127,6 +128,9 @@ public final class HostGateway implements AutoCloseable {
     if (config.admin() != null) {
       startAdminServer(config.admin());
     }
+    ClientInternals.getEngine(connected)
+        .getCounters()
+        .setViewMeters(ViewMeters.createForNode(runtime.getMetrics()));
     var created =
         new Gateway(
             runtime,

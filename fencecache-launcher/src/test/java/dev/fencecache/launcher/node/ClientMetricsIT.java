@@ -30,6 +30,13 @@ class ClientMetricsIT {
                   Duration.ofSeconds(30),
                   () -> !client.get("product:2").isPresent() && hits.count() > 0))
           .isTrue();
+      assertThat(
+              registry
+                  .get("fencecache.client.read.duration")
+                  .tags("view", "product", "source", "database")
+                  .timer()
+                  .count())
+          .isEqualTo((long) misses.count());
     }
   }
 }

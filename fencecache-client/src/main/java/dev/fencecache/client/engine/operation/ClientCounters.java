@@ -1,7 +1,10 @@
 package dev.fencecache.client.engine.operation;
 
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
+import dev.fencecache.core.runtime.Clock;
+import org.jspecify.annotations.Nullable;
 
 /** The client's main counters. Reads count keys. Thread-safe. */
 public final class ClientCounters {
@@ -20,6 +23,7 @@ public final class ClientCounters {
   public final Counter commits;
   public final Counter failedCommits;
   public final Counter commitRetries;
+  private volatile @Nullable ViewMeters viewMeters;
 
   public ClientCounters(Metrics metrics) {
     nearCacheHits = metrics.getCounter("reads_total", "result", "near_hit");
@@ -37,5 +41,26 @@ public final class ClientCounters {
     commits = metrics.getCounter("commits_total", "outcome", "committed");
     failedCommits = metrics.getCounter("commits_total", "outcome", "error");
     commitRetries = metrics.getCounter("commit_retries_total");
+  }
+
+  public void setViewMeters(ViewMeters meters) {
+    viewMeters = meters;
+  }
+
+  public void recordNearHit(Key key, long nowNanos) {
+    nearCacheHits.increment();
+    ViewMeters meters = viewMeters;
+    if (meters != null) {
+      meters.recordNearHit(key, nowNanos);
+    }
+  }
+
+  /** Records the answer of a cache node or of the database. */
+  public void recordRemoteRead(Key key, boolean isCacheHit, Clock clock, long startedAtNanos) {
+    (isCacheHit ? cacheHits : databaseReads).increment();
+    ViewMeters meters = viewMeters;
+    if (meters != null) {
+      meters.recordRemoteRead(key, isCacheHit, clock.readNanos() - startedAtNanos);
+    }
   }
 }

@@ -183,7 +183,7 @@ public final class DirectReader {
       fallbackCount.incrementAndGet();
       return null;
     }
-    reader.counters.cacheHits.increment();
+    reader.counters.recordRemoteRead(key, /* isCacheHit= */ true, reader.clock, nowNanos);
     hitCounter.increment();
     reader.nearCache.recordFetch(key, nowNanos);
     // If the event loop is blocked, the expiry of its probes ends the growth of this queue.

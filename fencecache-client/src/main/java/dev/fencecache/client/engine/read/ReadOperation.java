@@ -213,7 +213,7 @@ final class ReadOperation extends RoutedOperation {
     if (fresh == null || !tryFinish()) {
       return false;
     }
-    reader.counters.nearCacheHits.increment();
+    reader.counters.recordNearHit(key, startedAtNanos);
     reader.nearCache.offerAnswer(key, answer);
     takeFollowers().forEach(ReadOperation::resume);
     callback.onAnswer(fresh);
@@ -362,10 +362,8 @@ final class ReadOperation extends RoutedOperation {
     }
     FreshAnswer fresh = reader.rule.accept(session, key, answer, requirement, ownProbe, firstFloor);
     if (fresh != null && tryFinish()) {
-      if (cacheNode == null) {
-        reader.counters.databaseReads.increment();
-      } else {
-        reader.counters.cacheHits.increment();
+      reader.counters.recordRemoteRead(key, cacheNode != null, reader.clock, startedAtNanos);
+      if (cacheNode != null) {
         reader.revalidator.recordHit(cacheNode, key, fresh.getAgeNanos());
       }
       if (isCacheable()) {
@@ -409,7 +407,7 @@ final class ReadOperation extends RoutedOperation {
     if (fresh == null || !isCacheable() || (started && !tryFinish())) {
       return false;
     }
-    reader.counters.nearCacheHits.increment();
+    reader.counters.recordNearHit(key, startedAtNanos);
     reader.counters.nearCacheFallbacks.increment();
     takeFollowers().forEach(ReadOperation::resume);
     callback.onAnswer(fresh);

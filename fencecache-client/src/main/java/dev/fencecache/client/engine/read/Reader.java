@@ -148,7 +148,7 @@ public final class Reader {
     if (fresh == null || router.isUncached(key)) {
       return null;
     }
-    counters.nearCacheHits.increment();
+    counters.recordNearHit(key, nowNanos);
     nearCache.recordHit(key, nowNanos);
     return fresh;
   }
