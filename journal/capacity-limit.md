@@ -44,7 +44,15 @@ The shares are of a client's profile, before and after. The changes were not tim
 
 `flat_popularity.json` at scale 0.06 with 50 nodes on 20 vCPUs, ten restarts of a quarter in one run. In the two seconds in which the JVMs start, 75% to 96% of reads are on time, and otherwise about 99%. The runner of 31cc311 hid those seconds by starting nodes at idle priority.
 
-With TLS a start takes about 2.7 s of CPU under the profiler, of which the compilers have 41%. The first load then needs another 2 s of compilation. A warm-up before the first read would only move that work into the same two seconds, and a new node gets 1/32 of its reads anyway. So none was built, and a node's first reads still cost about 2.5 times the steady CPU. Only Netty's self-test for the admin port was removed (5% of a start).
+With TLS a start takes about 2.7 s of CPU under the profiler, of which the compilers have 41%. The first load then needs another 2 s of compilation. A warm-up before the first read would only move that work into the same two seconds, and a new node gets 1/32 of its reads anyway. So none was built. Only Netty's self-test for the admin port was removed (5% of a start).
+
+An ahead-of-time cache that was trained with 50 times the reads and the optimizing compiler gained too little to adopt. One node at a constant load, two alternating runs, in ms of CPU a second:
+
+| First three full seconds of service | Event loop | Process |
+|---|---|---|
+| Without replayed profiles | 301, 279 | 490, 460 |
+| With them | 282, 269 | 510, 470 |
+| Steady, for comparison | About 195 | About 220 |
 
 ## What failed
 
@@ -62,4 +70,3 @@ With TLS a start takes about 2.7 s of CPU under the profiler, of which the compi
 
 - Several event loops per client. A loop is the first thread to saturate, but more threads would also wait more.
 - Floors of reads shared by a process's sessions. Their lookups are 8% of a client with 1,667 sessions, partly hidden behind the entry's cache miss.
-- An ahead-of-time cache trained with the optimizing compiler under full load.

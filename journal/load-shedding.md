@@ -49,6 +49,8 @@ The four were fixed together, in 2fb721dc. One run each; the hypervisor took 0.2
 
 About 2 million reads a second stay on time at any higher rate. The callers still wait for a CPU, which the client cannot see, so most of the excess is late and not refused.
 
+`overload.json` on PostgreSQL at scale 0.03, one run on ten shared vCPUs: `all_paths_throttled` had no error and no violation, with 92% of reads and 90% of writes on time, and `recovery_5` had 99.92% and 100%. The late writes were not diagnosed.
+
 ## A slow primary
 
 On separate machines, a primary whose origin was 750 ms behind still received 68,000 keys a second that it refused. A client backs off for 25 ms after a refusal, but sends freely until the first one arrives. `PrimaryReadWindow` bounds the reads in progress for a second after any refusal. In simulated time, with refusals after 300 ms, the primary received under 200 of 6,000 reads instead of 2,896. A backoff as long as the refused call took was not built, because it wastes capacity on a slow network.
