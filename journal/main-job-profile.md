@@ -1,0 +1,92 @@
+# The marketplace on one machine: where the time goes
+
+`marketplace.json` on PostgreSQL at scale 0.5 had 99.5% of reads on time in the sale and 85.7% while a lost zone returned. [where-the-time-goes.md](where-the-time-goes.md) has the full size on separate machines.
+
+## The profile of fe91e712
+
+A quiet 32-vCPU AMD EPYC VM, one run per column, with only some of the phases in each run. The figures are from `/proc/PID/task/TID/schedstat`.
+
+| | `sale` | `all_failures` | `zone_loss` | `zone_return` |
+|---|---|---|---|---|
+| Reads on time, % | 99.48 | 97.87 | 99.96 | 93.37 |
+| Median and p99, ms | 0.7, 8.5 | 0.7, 14.0 | 0.5, 5.5 | 0.8, 120 |
+| **Cores computing** | **23.7** | **24.5** | **20.9** | **26.7** |
+| **Threads waiting for a core** | **28** | **34** | **10** | **43** |
+| Primary's backends | 3.9 | 4.6 | 4.3 | 4.4 |
+| Replication and replay | 3.5 | 3.5 | 3.0 | 3.5 |
+| Standbys' backends and origins | 3.5 | 3.8 | 4.3 | 5.1 |
+| Clients' event loops and cache nodes | 7.1 | 7.4 | 5.5 | 6.6 |
+| Generators, with the near hits | 1.5 | 1.4 | 1.3 | 1.5 |
+| The runner's SQL threads | 1.0 | 0.7 | 0.6 | 0.9 |
+| Compilers | 1.8 | 1.7 | 0.8 | 3.2 |
+
+Late reads wait for a core, and not for the protocol. The phase with a whole zone lost is the best one, because it has the fewest processes. Above about 21 busy cores the queue grows although 9 are idle, at 145,000 context switches a second.
+
+| Path of a remote key in `sale` | Keys/s | Mean, ms | Over 9 ms, per second |
+|---|---|---|---|
+| A hit in the zone's copy | 41,600 | 1.8 | 131 |
+| Filled from the owner | 13,900 | 2.8 | 187 |
+| The database | 1,840 | 5.6 | 218 |
+| Hedged or retried | 790 | 6.0 | 67 |
+| After the session's own SQL write | 740 | 4.8 | 57 |
+
+**The limit** is about 6 cores, so the sale took four times the limit. The same writes without fencecache take 1.5 cores on the primary, and replication at most the 3.5 above. 145,000 near hits at 0.43 µs and 58,000 remote hits at 7.9 µs are 0.5. Plain `SELECT`s for 10,000 refreshes at 15 µs and 1,840 misses at 45 µs are 0.2.
+
+## The cost of a read in PostgreSQL
+
+Backend CPU in a tight loop on a standby with 1.5 million rows, after 45 s of the sale's writes. In a run, with cold CPU caches, each costs about twice as much.
+
+| µs | The origin's statement | Its parts | Plain `SELECT` |
+|---|---|---|---|
+| Per query | 260 | Catalog check 62, last batch 29, settings 26, protocol 19; the rest is mostly the start of the executor | 30 |
+| Per key | 46 | The row 12, JSON 6, its summary 6, its outbox rows 8 | 14 |
+
+**Wrong guess:** that the recursion which enforces the byte limit was expensive. With `unnest` in its place, 40 keys took 1,938 µs against 1,968. Three index lookups per key miss the CPU's caches, and that is the cost. So the changes below run fewer queries.
+
+A single miss through a gateway passes ten wake-ups, against two for a prepared `SELECT`. The target of four times that `SELECT` needs fewer hops, which only a PostgreSQL client on the origin's event loop would give. That was not built, because the JDBC driver supplies authentication and TLS.
+
+## Changes to the product
+
+"Quarter" is the same load per process at scale 0.125, with three nodes, clients and standbys on ten cores of a busy machine. Every figure is a single run.
+
+| Change | Its own effect |
+|---|---|
+| **A standby is polled ten times a second**, and at once for a waiting read. Its answers show its position. | With 100 polls a second, six nearly unread standbys and their origins took 0.9 cores. We had estimated 0.2 from the tight loop. |
+| **Refreshes have their own queue.** A miss could share a query with 128 refreshed rows. | Before, a read of the primary took 13 ms in `all_failures`. Not measured by itself; with the polls and the next row, the quarter's standby reads fell from 1.08 to 0.80 cores. |
+| **An unread row is refreshed four times on average**, instead of once. Most rows are read about as often as they are written. | Measured without any limit, at scale 0.5: misses of existing rows fell by 12% to 50% in seven phases, and database reads changed by -3% to +9%. The share on time rose in four and stayed within 0.25 points in three. The limit is the ratio of a miss's cost to a refresh's. |
+| The next rank refreshes while the owner is out. | A third of the slots had no refresh during the loss of a zone. Not measured by itself. |
+| A restarted owner copies from both other zones. | Not measured by itself. |
+| After a query of several misses, the next waits as long again, up to 2 ms. | 17% less CPU at 2,500 misses a second per standby, and nothing at 1,200, on idle cores. A flat 2 ms would save more, and delay every miss. |
+| A relay compiles less at its start. | Its compiler took 1.8 s instead of 3.9 in the first 8 s. |
+| A client's warm-up asks two ranks for hot keys, repeats near hits, and reads the primary. | See below. |
+
+A refresh of a listing that was behind ran the join, whose own writes caused the next refresh of a hot page. A background read now gets no answer for such a key.
+
+## Changes to the runner
+
+These lower the load beside the product. The control has them too.
+
+| Change | Effect |
+|---|---|
+| The SQL pool opens one connection at a time, before the first write. | A returning client's 32 concurrent logins took 4.6 s of CPU, just as its reads came back. Now 0.5 s. |
+| `commit_delay` of 1 ms in the writers' sessions | At 2,900 commits a second with six standbys, senders and receivers fell from 1.15 to 0.90 cores, and from 24,000 context switches a second to 18,000. |
+| The checker's version query is inlined. | About 70 µs per call and 16 per key. It is still 18% of the primary's time at scale 1. Ordering writes by time instead would miss violations between overlapping writes, so it stays. |
+| `hot_standby_feedback` has PostgreSQL's default, off. | A lost standby's slot no longer stops pruning on the primary; see [the control](where-the-time-goes.md#plain-postgresql). `postgres check` recommended it, and no longer does. |
+
+## The return of a zone
+
+The late reads come in two bursts. Late reads per thousand in the quarter:
+
+| | Seconds 0 to 6 | Second 10 | 11 | 12 | Refused reads |
+|---|---|---|---|---|---|
+| Before | 37 to 110 | 298 | 309 | 125 | 5,120 |
+| The pool, hot keys from two ranks, near hits | 28 to 150 | 193 | 23 | 35 | 1,735 |
+| And reads of the primary in the warm-up | 46 to 138 | 84 | 39 | 5 | 0 |
+
+At second 10 the new clients take their traffic back. What remains there is mostly the first call of the runner's own code.
+
+**What stands in the way** is the first burst. Eleven JVMs start on the cores that serve the reads: a client takes 7 s of CPU, a cache node 6.5, an origin 4.7 and a relay 3.3, about half of it in compilers. That is 65 s within eight, beside two crash recoveries. Those, and the cold origins, are the standbys' extra cores in this phase. Starting them at a low priority would only imitate separate machines, and was [removed before](restart-interference.md).
+
+The misses of a lost owner's rows also remain. Three times the table does not hold a second copy of every row, so a lost or slow zone triples the misses.
+
+With zones, a restarted node copies no row of the slots that it does not own. Copying them would add about 20 s of CPU to that first burst. So a quick rolling restart of all zones loses most rarely read rows.
