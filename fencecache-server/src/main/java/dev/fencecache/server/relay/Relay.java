@@ -47,6 +47,10 @@ public final class Relay implements ConnectionHandler {
   // their number.
   private static final Duration CACHE_NODE_PROBE_INTERVAL = Duration.ofMillis(60);
 
+  // While the fallback origin serves beside a slow origin, both answer probes in turn. Each move of
+  // the stream needs a new connection, so a stream that has advanced this recently stays.
+  private static final long STALL_NANOS = Duration.ofMillis(500).toNanos();
+
   private final NodeContext context;
   private final RelaySettings settings;
   private final PrimaryLocator locator;
@@ -61,11 +65,14 @@ public final class Relay implements ConnectionHandler {
   private @Nullable SlotCounts unsentCounts;
   private volatile long appliedPosition;
   private volatile long retainedBytes;
+  private @Nullable Member nextSource;
+  private long stalledAtNanos;
   private boolean draining;
 
   public Relay(NodeContext context, Membership membership, RelaySettings settings) {
     this.context = context;
     this.settings = settings;
+    this.stalledAtNanos = context.getClock().readNanos();
     this.cacheNodeIds = collectCacheNodeIds(membership);
     this.locator = new PrimaryLocator(context, membership, this::followPrimary);
     this.cacheNodeProbes = new ProbeBatcher(context, locator, CACHE_NODE_PROBE_INTERVAL);
@@ -181,6 +188,7 @@ public final class Relay implements ConnectionHandler {
   }
 
   private void serveSubscriptions() {
+    moveStreamIfStalled();
     if (fanOut != null) {
       fanOut.serveAllSubscriptions(unsentCounts);
       unsentCounts = null;
@@ -188,8 +196,17 @@ public final class Relay implements ConnectionHandler {
   }
 
   private void followPrimary(Member primary) {
-    if (upstream != null) {
-      upstream.setSources(List.of(primary));
+    nextSource = primary;
+    moveStreamIfStalled();
+  }
+
+  private void moveStreamIfStalled() {
+    Member source = nextSource;
+    if (source != null
+        && upstream != null
+        && context.getClock().readNanos() - stalledAtNanos >= 0) {
+      nextSource = null;
+      upstream.setSources(List.of(source));
     }
   }
 
@@ -205,6 +222,7 @@ public final class Relay implements ConnectionHandler {
       fanOut = null;
     }
     unsentCounts = null;
+    stalledAtNanos = context.getClock().readNanos();
     appliedPosition = Math.max(0, resumePosition);
     subscriptions.failAllSubscriptions(
         createError(ErrorCode.HISTORY_MISMATCH, "adopted historyId=" + lineage.historyId()));
@@ -233,6 +251,9 @@ public final class Relay implements ConnectionHandler {
     @Override
     public void onBatch(OutboxBatch batch) {
       RelayLog log = requireNonNull(fanOut).getLog();
+      if (batch.completeThrough() > log.getHead()) {
+        stalledAtNanos = context.getClock().readNanos() + STALL_NANOS;
+      }
       log.appendBatch(batch);
       appliedPosition = log.getHead();
       retainedBytes = log.getByteCount();
@@ -256,6 +277,7 @@ public final class Relay implements ConnectionHandler {
 
     @Override
     public void onSourceFailure() {
+      stalledAtNanos = context.getClock().readNanos();
       locator.searchPrimary();
     }
   }

@@ -8,6 +8,8 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.SlotSet;
+import dev.fencecache.core.message.ControlMessage.ProbeReply;
+import dev.fencecache.core.message.ControlMessage.ProbeRequest;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.StreamMessage.SlotHeartbeat;
 import dev.fencecache.core.message.StreamMessage.StreamBatch;
@@ -15,9 +17,11 @@ import dev.fencecache.core.message.StreamMessage.Subscribe;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.server.origin.OriginCluster;
 import dev.fencecache.server.origin.RecordingPeer;
+import dev.fencecache.simulatedruntime.LinkBehavior;
 import dev.fencecache.simulatedruntime.SimulatedProcess;
 import dev.fencecache.simulatedruntime.database.CommittedWrite;
 import dev.fencecache.simulatedruntime.database.PositionModel;
+import java.util.ArrayList;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -79,6 +83,42 @@ class RelayTest {
         .extracting(OutboxRecord::key)
         .containsExactly(Key.of("replayed"));
     assertThat(subscriber.getErrorCodes()).containsExactly(ErrorCode.TRUNCATED);
+  }
+
+  @Test
+  void movesStreamToAnotherOriginThatAnswersProbesOnlyOnceItStopsAdvancing() {
+    cluster.startRelay("relay-1", RelaySettings.DEFAULTS);
+    RecordingPeer subscriber = subscribe("relay-1", SlotSet.ALL);
+    var otherOriginMessages = new ArrayList<Message>();
+    cluster.network.findProcess("primary-2").kill();
+    cluster
+        .network
+        .startProcess("primary-2")
+        .listen(
+            (connection, message) -> {
+              otherOriginMessages.add(message);
+              if (message instanceof ProbeRequest) {
+                connection.send(new ProbeReply(message.callId(), cluster.group.getHead()));
+              }
+            });
+    cluster.network.setLinkBehavior(
+        new LinkBehavior() {
+          @Override
+          public int drawDeliveryCount(String senderId, String receiverId, Message message) {
+            return senderId.equals("primary-1") && message instanceof ProbeReply ? 0 : 1;
+          }
+        });
+
+    for (int step = 0; step < 50; step++) {
+      commitRows(1);
+      cluster.runMillis(100);
+    }
+    assertThat(cluster.getCount("relay-1", "primary_changes_total")).isEqualTo(2);
+    assertThat(subscriber.getRecords()).hasSize(50);
+    assertThat(otherOriginMessages).noneMatch(Subscribe.class::isInstance);
+
+    cluster.runMillis(600);
+    assertThat(otherOriginMessages).anyMatch(Subscribe.class::isInstance);
   }
 
   @Test
