@@ -36,6 +36,7 @@ final class ConcurrencyLimiter {
   private static final int RELAPSE_GROWTH_STEP_COUNT = 2;
 
   private static final long TARGET_QUEUE_NANOS = Duration.ofMillis(4).toNanos();
+  private static final int MIN_LIMIT = 64;
   private static final double MIN_THROUGHPUT_SHARE = 0.5;
   private static final double DECREASE_FACTOR = 0.85;
   private static final double INCREASE_FACTOR = 1.1;
@@ -52,6 +53,7 @@ final class ConcurrencyLimiter {
 
   private int growthStepCount;
   private int grownCount;
+  private long grownQueueNanos;
   private long grownAtNanos;
   private long knownRefusalCount;
 
@@ -128,11 +130,15 @@ final class ConcurrencyLimiter {
       return;
     }
     queueFinishedCount += finishedCount;
-    if (nowNanos - grownAtNanos < GROWTH_STEP_NANOS
-        || !(overflowed || peakCount > MIN_GROWTH_FACTOR * grownCount)) {
+    // With a slow path, the count also rises when the load does, but the latency stays the same.
+    boolean grown =
+        peakCount > MIN_GROWTH_FACTOR * grownCount
+            && queueNanos > grownQueueNanos + TARGET_QUEUE_NANOS;
+    if (nowNanos - grownAtNanos < GROWTH_STEP_NANOS || !(overflowed || grown)) {
       return;
     }
     grownCount = Math.max(grownCount, peakCount);
+    grownQueueNanos = Math.max(grownQueueNanos, queueNanos);
     grownAtNanos = nowNanos;
     growthStepCount++;
     boolean overloaded =
@@ -150,6 +156,7 @@ final class ConcurrencyLimiter {
   private void forgetQueue(long nowNanos) {
     growthStepCount = 0;
     grownCount = 0;
+    grownQueueNanos = 0;
     queueStartNanos = nowNanos;
     queueFinishedCount = 0;
   }
@@ -163,7 +170,7 @@ final class ConcurrencyLimiter {
   }
 
   private void decreaseLimit(double newLimit, long nowNanos) {
-    limit = (int) Math.max(MAX_SAMPLE_COUNT, Math.min(NO_LIMIT - 1, newLimit));
+    limit = (int) Math.max(MIN_LIMIT, Math.min(NO_LIMIT - 1, newLimit));
     decreasedAtNanos = nowNanos;
   }
 }

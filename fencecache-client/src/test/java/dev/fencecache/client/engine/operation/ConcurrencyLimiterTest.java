@@ -3,6 +3,7 @@ package dev.fencecache.client.engine.operation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.SplittableRandom;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,13 +74,19 @@ class ConcurrencyLimiterTest {
     assertThat(refusalCount).isZero();
   }
 
-  @Test
-  void endsTheLimitIfTheNetworkBecomesSlowerDuringAnOverload() {
+  @ParameterizedTest
+  @ValueSource(ints = {30, 150})
+  void endsTheLimitIfTheNetworkBecomesSlowerDuringAnOverload(int latencyMillis) {
+    var random = new SplittableRandom(1);
+    IntSupplier arrivals = () -> random.nextInt(CAPACITY_PER_MILLISECOND);
     runMillis(3000, () -> 2 * CAPACITY_PER_MILLISECOND);
-    minLatencyNanos = 30 * NANOS_PER_MILLISECOND;
+    minLatencyNanos = latencyMillis * NANOS_PER_MILLISECOND;
+    runMillis(3500, arrivals);
+    long overloadRefusalCount = refusalCount;
 
-    runMillis(5000, () -> CAPACITY_PER_MILLISECOND / 2);
+    runMillis(10_000, arrivals);
 
+    assertThat(refusalCount).isEqualTo(overloadRefusalCount);
     assertThat(limiter.getLimit()).isEqualTo(ConcurrencyLimiter.NO_LIMIT);
   }
 
