@@ -54,7 +54,7 @@ def measure_pipeline_rate(deployment: Deployment, table: str) -> float:
 def warm_up(deployment: Deployment) -> None:
     """Lets the JVMs compile the commit path."""
     def run_commits(measure: Callable[[Deployment, str], float]) -> None:
-        for table in ["item", "dated_item"] * math.ceil(WARM_UP_S / 2 / deployment.duration_s):
+        for table in ["item", "checked_item"] * math.ceil(WARM_UP_S / 2 / deployment.duration_s):
             # Concurrent writers can supersede each other.
             try:
                 measure(deployment, table)
@@ -76,14 +76,14 @@ def compare_latency(duration_s: int, run_count: int) -> Iterator[Comparison]:
 
 
 def compare_pipeline_rate(duration_s: int, run_count: int) -> Iterator[Comparison]:
-    """The default now() of dated_item keeps its commits from sharing a database transaction."""
+    """Updates do not evaluate the default of dated_item. The check of checked_item gives each its own transaction."""
     with open_deployment(duration_s) as deployment:
         warm_up(deployment)
         for _ in range(run_count):
             plain_rate = PIPELINE_DEPTH * deployment.measure_sql_rate(PIPELINE_SQL)
-            yield Comparison("pipeline_rate", "per_s", measure_pipeline_rate(deployment, "item"), plain_rate)
-            yield Comparison(
-                "pipeline_rate_unshared", "per_s", measure_pipeline_rate(deployment, "dated_item"), plain_rate)
+            for suffix, table in {"": "item", "_with_default": "dated_item", "_unshared": "checked_item"}.items():
+                product_rate = measure_pipeline_rate(deployment, table)
+                yield Comparison(f"pipeline_rate{suffix}", "per_s", product_rate, plain_rate)
 
 
 def compare_table_counts(duration_s: int, run_count: int) -> Iterator[Comparison]:

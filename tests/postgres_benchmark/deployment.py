@@ -33,7 +33,7 @@ class Comparison:
 
 @dataclass(frozen=True)
 class Deployment:
-    """The tables item and dated_item are cached, and plain_item is not."""
+    """The tables item, dated_item and checked_item are cached, and plain_item is not."""
 
     database: Database
     cluster: Cluster
@@ -79,7 +79,9 @@ def open_deployment(duration_s: int, table_count: int = 0) -> Iterator[Deploymen
             settings_file.write("shared_buffers = 1GB\nmax_wal_size = 8GB\nmax_locks_per_transaction = 256\n")
         database.start_server()
         stack.callback(database.stop_server)
-        columns_by_table = {"item": "", "plain_item": "", "dated_item": ", created_at timestamptz DEFAULT now()"}
+        columns_by_table = {
+            "item": "", "plain_item": "", "dated_item": ", created_at timestamptz DEFAULT now()",
+            "checked_item": ", created_at timestamptz DEFAULT now() CHECK (created_at <= now())"}
         for name, extra_columns in columns_by_table.items():
             database.run_sql(TABLE_SQL.format(name=name, extra_columns=extra_columns, row_count=ROW_COUNT))
         other_names = [f"other_{index}" for index in range(table_count)]
@@ -89,6 +91,6 @@ def open_deployment(duration_s: int, table_count: int = 0) -> Iterator[Deploymen
         cluster = stack.enter_context(open_temporary_cluster())
         cluster.run_command(
             "postgres", "install", "--url", database.url,
-            *(f"--table={name}" for name in ["item", "dated_item", *other_names]))
+            *(f"--table={name}" for name in ["item", "dated_item", "checked_item", *other_names]))
         cluster.start_nodes("--postgres-url", database.url)
         yield Deployment(database, cluster, duration_s)
