@@ -59,6 +59,12 @@ Three connections make up for it. These are runs of `scripts/bench-postgres list
 
 A probe waits for up to two steps, whose length grows without bound as the rate nears the capacity. That is the remaining delay.
 
+Writers at their highest rate now get 72% of the reference's rate (67-86%, nine alternations), where three earlier runs had 79-95%. The listing was then behind most of the time, and scanned nothing. We take the loss to be the steps' three cores and their 1.6 KB of WAL per edit, on the writers' machine, but have not shown it: without a cluster, the trigger's extra insert cost about a tenth (301 against 271 µs, five noisy alternations). Pairs of 3 s runs on a busy host ranged from 56% to 121%.
+
+The reference for reads per CPU second has a poor plan for small categories, also when each is planned by itself. The count of the largest category alone would limit it to about 13 reads per CPU second.
+
+`listing_sale.json` checks every page, but keeps each product on one page, so that the checker can tell when it is missing. Shifts between pages and changing counts are checked only by `ListingDifferentialIT`.
+
 ## The edit that took 4.2 s to show
 
 The benchmark showed this for a plain view, beside a listing's load. We blamed the rounds, but none in those seconds took 200 ms, and 5,000 products at 200 edits a second showed it too. The counters had 28 fence reads in 4.2 s, one per reuse interval. After `DB.SYNC` a read asks the primary for the key's fence. The client served its near entry although the fence showed a later write, since the entry met the session's floor, and stored it again. That renewed it until the staleness floor passed it. The fix is one comparison in `ReadOperation`.
@@ -71,6 +77,6 @@ At first its reads waited and failed. Then any `GRANT` or new column came to inv
 |---|---|
 | A rebuild compares entries instead of deleting them all | 30 s instead of 48 s for a million items, and almost no WAL. |
 | A miss runs the join | A page of the largest category takes under 1 ms in plain SQL, and its count 440 ms. On one connection, every page waited behind such counts. |
-| Four connections, and one running join per key | Eight readers had 99.7% of their reads served during a rebuild, in one run. The capacity is still that of the joins, so this does not serve a sale. |
+| Four connections, and one running join per key | Eight readers had 99.7% and 96.5% of their reads served in two rebuilds. The capacity is still that of the joins, so this does not serve a sale. |
 
 The join's value has no invalidation, so the read writes its own key. Our first draft wrote it only after the join. A writer could then commit, probe, get the old position because nothing was in the outbox, and be answered by a slow read that was already running. The differential test cannot catch that, because it never probes during a read; `ListingStepIT` does.

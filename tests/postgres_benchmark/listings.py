@@ -52,13 +52,11 @@ WHERE category_id = 1 AND status = 'live' AND published_at <= now()"""
 PAGE_SQL = f"SELECT product_id, price {JOIN_SQL} ORDER BY price, product_id LIMIT 24;"
 COPY_SQL = "CREATE TABLE copy AS SELECT category_id, product_id, price" + JOIN_SQL.replace("category_id = 1", "true")
 DRAWN_JOIN_SQL = JOIN_SQL.replace("category_id = 1", "category_id = :category")
-# One plan for all categories would take several times as long.
 DRAWN_PAGE_SQL = f"""
-SET plan_cache_mode = force_custom_plan;
 \\set category CASE WHEN random(1, 5) = 1 THEN 1 ELSE int(2 * pow(1000, random(0, 999999) / 1e6)) END
 \\set skipped 24 * (int(pow(20, random(0, 999999) / 1e6)) - 1)
-SELECT product_id, price {DRAWN_JOIN_SQL} ORDER BY price, product_id LIMIT 24 OFFSET :skipped;"""
-DRAWN_COUNT_SQL = f"\nSELECT count(*) {DRAWN_JOIN_SQL};"
+SELECT product_id, price {DRAWN_JOIN_SQL} ORDER BY price, product_id LIMIT 24 OFFSET :skipped;
+SELECT count(*) {DRAWN_JOIN_SQL};"""
 EDIT_SQL = f"\\set id random(2, {PRODUCT_COUNT})\nUPDATE {{}} SET price = 10 + random() * 990 WHERE product_id = :id;"
 
 
@@ -151,16 +149,15 @@ def compare_read_cpu(deployment: Deployment) -> Iterator[Comparison]:
     def count_cached_reads(connection: redis.Redis) -> float:
         return len(deployment.collect_samples(lambda: bool(connection.get(random.choice(keys)))))
 
-    def count_sql_reads(script: str) -> float:
-        return deployment.measure_sql_rate(DRAWN_PAGE_SQL + script, "--client=4") * deployment.duration_s
+    def count_sql_reads() -> float:
+        return deployment.measure_sql_rate(DRAWN_PAGE_SQL, "--client=4") * deployment.duration_s
 
     keys = [draw_page_key() for _ in range(10_000)]
     with deployment.cluster.connect_gateway() as connection:
         for start in range(0, len(keys), 100):
             connection.mget(keys[start:start + 100])
         rate = measure_reads_per_cpu_second(partial(count_cached_reads, connection))
-    for name, script in {"listing_reads": "", "listing_reads_counted": DRAWN_COUNT_SQL}.items():
-        yield Comparison(name, "per_cpu_s", rate, measure_reads_per_cpu_second(partial(count_sql_reads, script)))
+    yield Comparison("listing_reads", "per_cpu_s", rate, measure_reads_per_cpu_second(count_sql_reads))
 
 
 def sample_during(action: Callable[[], object], samplers: list[Callable[[], float]]) -> list[list[float]]:
