@@ -48,7 +48,7 @@ A step also has a fixed cost of about 2.5 ms. For comparison, the writer's batch
 |---|---|
 | Invalidate every page of a changed list | 20 outbox rows, which cost as much as the scan, and three times the misses |
 | Store one item per page with its rank, and shift the ranks | About 25 µs a list, but a fifth more invalidations once the ranks drift |
-| Store the shown items' digests, and seek each new item's neighbour | About 150 µs and 4 KB of WAL a list, and a scan for ties and NULL |
+| Store a 4-byte hash of each shown item, and seek each new item's predecessor. Positions decide the invalidations, so a repeated hash only costs a scan. | About 150 µs and up to 2 KB of WAL a list, and still exact. This is the one to try next. |
 
 Three connections make up for it. These are runs of `scripts/bench-postgres listings` on 10 shared vCPUs; [the manual](../docs/benchmarks.md#listings) has the current figures.
 
