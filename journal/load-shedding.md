@@ -34,6 +34,8 @@ Wrong guesses: the feed kept up (81% to 83% of keys stayed local), and hedges st
 
 Growth is what separates an overload from a burst, a pause, a slow network or a deep pipeline. The price is that the first limit needs 400 ms and a queue of 200 ms, and each later one 100 ms of late remote reads.
 
+Two further conditions came from failures. On a network that had become slower, the count rose each time the limit expired, and so restored it for good; the latency must now grow too. And clients on hosts with 50% to 70% steal time refused up to 85% of their reads at a low load; a queue that shrinks to a quarter between stalls now does not count. Both have tests with a model of the queue.
+
 Near hits, commits and probes are never shed. A shed read still gets a near entry that passes the freshness rule.
 
 ## Result

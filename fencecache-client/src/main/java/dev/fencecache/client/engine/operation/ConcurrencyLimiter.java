@@ -23,8 +23,10 @@ final class ConcurrencyLimiter {
   private static final int MAX_SAMPLE_COUNT = 64;
   private static final int BASE_LATENCY_AGING_DIVISOR = 4096;
 
-  // A queue exists while the median latency exceeds its base by this much.
+  // A queue exists while the median latency exceeds its base by this much, and until it has
+  // shrunk to this share. A client that only stalls drains its queue each time.
   private static final long MIN_QUEUE_NANOS = Duration.ofMillis(20).toNanos();
+  private static final double MAX_DRAINED_SHARE = 0.25;
   private static final long OVERLOAD_QUEUE_NANOS = Duration.ofMillis(200).toNanos();
   private static final int MIN_OVERLOAD_COUNT = 1024;
   private static final long GROWTH_STEP_NANOS = Duration.ofMillis(100).toNanos();
@@ -46,6 +48,7 @@ final class ConcurrencyLimiter {
   private int samplingStride = 1;
   private int finishedCount;
   private int peakCount;
+  private boolean drained;
   private long intervalStartNanos;
 
   // The lowest median latency. It rises slowly, to follow a change of the network.
@@ -80,6 +83,7 @@ final class ConcurrencyLimiter {
   /** Counts a finished operation, and returns whether {@link #recordLatency} must follow. */
   boolean recordFinish(int unfinishedCount) {
     peakCount = Math.max(peakCount, unfinishedCount);
+    drained |= unfinishedCount < MAX_DRAINED_SHARE * Math.max(peakCount, grownCount);
     return ++finishedCount % samplingStride == 0;
   }
 
@@ -107,6 +111,7 @@ final class ConcurrencyLimiter {
     sampleCount = 0;
     finishedCount = 0;
     peakCount = 0;
+    drained = false;
     intervalStartNanos = nowNanos;
   }
 
@@ -125,7 +130,7 @@ final class ConcurrencyLimiter {
 
   /** A queue that has {@code overflowed} a fixed bound would otherwise have grown. */
   private void detectOverload(long queueNanos, boolean overflowed, long nowNanos) {
-    if (queueNanos < MIN_QUEUE_NANOS) {
+    if (queueNanos < MIN_QUEUE_NANOS || drained) {
       forgetQueue(nowNanos);
       return;
     }

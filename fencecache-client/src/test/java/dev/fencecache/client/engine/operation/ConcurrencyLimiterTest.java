@@ -23,6 +23,7 @@ class ConcurrencyLimiterTest {
   private long unlimitedAtNanos;
   private long minLatencyNanos = NANOS_PER_MILLISECOND;
   private long refusalCount;
+  private boolean stalled;
   private int onTimeCount;
 
   @BeforeEach
@@ -61,6 +62,21 @@ class ConcurrencyLimiterTest {
   void refusesNothingAfterABurst() {
     runMillis(100, () -> 10 * CAPACITY_PER_MILLISECOND);
     runMillis(5000, () -> CAPACITY_PER_MILLISECOND / 2);
+
+    assertThat(refusalCount).isZero();
+  }
+
+  @Test
+  void refusesNothingIfTheQueueDrainsBetweenStalls() {
+    IntSupplier arrivals = () -> CAPACITY_PER_MILLISECOND / 10;
+    for (int stallMillis = 100; stallMillis < 600; stallMillis += 50) {
+      stalled = true;
+      runMillis(stallMillis, arrivals);
+      stalled = false;
+      while (!startTimes.isEmpty()) {
+        runMillis(1, arrivals);
+      }
+    }
 
     assertThat(refusalCount).isZero();
   }
@@ -113,7 +129,7 @@ class ConcurrencyLimiterTest {
   }
 
   private boolean isOldestDue() {
-    return !startTimes.isEmpty() && nowNanos - startTimes.element() >= minLatencyNanos;
+    return !stalled && !startTimes.isEmpty() && nowNanos - startTimes.element() >= minLatencyNanos;
   }
 
   private void finishOldest() {
