@@ -33,6 +33,16 @@ Partitioned tables get no plan, because a generic plan locks every partition. No
 
 **The gateway's window.** With 256 commits in flight, a table with a 10 ms trigger would have exceeded their timeouts. A connection now starts with 16, and adapts that number to commits of at most 0.5 s.
 
+## Defaults that only inserts evaluate
+
+A `created_at` column with the default `now()` gave every commit its own transaction. A group now locks its rows first, and shares a transaction if all exist. If at most one commit in 16 inserts or deletes, only those run alone. A pipeline of such updates rose from about 550 to 2,550-3,240 commits a second in three runs.
+
+## What stands in the way
+
+Commits that share nothing now reach 700 to 870 a second. Their ratio rose more, from 0.14 to 0.29, because that machine's plain pipeline had 2,600 a second instead of 4,000.
+
+A planned commit runs 2,170 thousand instructions: 180 for the transaction and its settings, 440 before the write, 380 for the write and 1,170 after it. Starting statements is 40% of that. The pipeline target allows about 600, and we estimate 1,000 for the write, the request's row and the version alone. Sending several transactions per round trip would save an estimated 15%.
+
 ## What failed
 
 - The first planned commit took five round trips. Its null parameters had no type, so the driver had the statements described, and then waited for the server around each one with a result of unbounded size. `pg_stat_statements` showed only half of the time, and `strace` showed the rest.
