@@ -90,7 +90,10 @@ Three alternating runs of the steps from 27,400 rows a second, at commit b424abe
 
 The control passed the last step, 70,300. With fencecache the last step on time was 37,500 twice and 43,900 once. The earlier ratio of 0.62 had the same 37,500 against a control of 60,100; the runner has since made its writers cheaper and turned `hot_standby_feedback` off.
 
-Two things stand in the way. At 43,900 an average of six writers wait for a page lock, while cores are idle. From 51,400 the additional WAL starts a checkpoint, whose full-page writes saturate the disk; the control ends before its first one.
+Two things stand in the way:
+
+- **Probes set the tail.** We first blamed page locks, for which an average of six writers wait at 43,900. But at a twenty-fifth of the rates, edits still had a p99 of 22 to 34 ms, while the server logged two writers' statements above 14 ms in 18 s. A write whose session reads it back includes `observeDatabaseCommits()`, which the control lacks. That probe passes three batchers, each of which waits up to 4, 10 or 20 ms with one, two or three batches pending. By our reading this multiplies a slower round into the tail. Shorter intervals would run more rounds on a primary whose CPU limits the sale, so we did not try them.
+- **Checkpoints set the rate.** From 51,400 the additional WAL starts a checkpoint, whose full-page writes raise the WAL to 240 MB/s. The control ends before its first one.
 
 ## Thirty minutes
 
