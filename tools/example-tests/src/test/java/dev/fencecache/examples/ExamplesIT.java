@@ -159,7 +159,9 @@ class ExamplesIT {
 
     String views =
         runRecipe(
-            "node", "src/test/recipes/browse-category.js", pageServer.createUrl("/category.html?id=3"));
+            "node",
+            "src/test/recipes/browse-category.js",
+            pageServer.createUrl("/category.html?id=3"));
 
     assertThat(views)
         .isEqualTo(
