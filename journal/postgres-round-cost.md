@@ -42,9 +42,9 @@ A standby ignores the hints that mark index entries dead, so a miss there visite
 
 With a writing transaction open for 7 minutes at 5,000 rows/s, the live outbox stayed at 30,000 to 51,000 rows, and a round at 462 buffers. The cleanup took 4.4 to 6.9 s a minute. Dead rows added 48 MB a minute to the outbox and 26 MB to the summaries, until the transaction ended.
 
-**A failed attempt: collecting emptied lists.** An empty list without writes took the highest collected version of its view. The model passed, because it has no cache. But that version rose without an invalidation, so a session read it from the primary and then a lower one from a cache. It was reverted.
+**A failed attempt: collecting emptied lists.** An empty list without writes took the highest collected version of its view. The model passed, because it has no cache. But that version rose without an invalidation, so a session read it from the primary and then a lower one from a cache. It was reverted. What remains is a contract change: an empty list could have no version, like an absent row, and its version would then fall when it is emptied.
 
-A version that rises needs a row per key, or an invalidation of every key without one. The second would flush the whole view for each collection. So the contract changed: an empty list has the version 1, and is collected like an absent row. The only code that takes an equal version for an unchanged key concerns values with references, which an empty list lacks. The cleanup now also applies the view's `where`, so that a list of soft-deleted rows counts as empty and a partial index serves the search. Listings still keep their rows: their entries are incomplete during a rebuild, so they do not show that a page is empty.
+**A second failed attempt: the constant version 1 for `[]`.** The summary of an emptied list view could then be collected like an absent row's. But a present value's version fell, which the manual rules out and an existing test of a column swap caught. Listings kept their summaries anyway. It was reverted: the growth is one row per key that was ever written, while a falling version can mislead every program that compares versions.
 
 ## Trigger
 

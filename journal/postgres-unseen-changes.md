@@ -11,7 +11,7 @@ A round compares the catalog about five times a second, and not at all while no 
 | An outbox without triggers, so that a new one rewrites its `pg_class` row | Loses the guard against `DELETE`, a likelier mistake. The flag also stays on after the first trigger. |
 | Revoke `TRIGGER` from the owner | Binds no superuser, and no rule. |
 | Compare each inserted row with `RETURNING` | Exact, but work for every row, and `ON CONFLICT DO NOTHING` looks like a discarded row. Not built. |
-| **Check when the trigger function is planned** | The function's `RETURN NULL` became an expression that is folded to NULL, so a row costs nothing more. It ran once in 5,000 updates, and adds 2.6 ms to a session's first write, which took 21 ms with its connection (one run on a loaded machine). |
+| **Check when the trigger function is planned** | The function's `RETURN NULL` became an expression that is folded to NULL, so a row costs nothing more. |
 
 The check follows the inserts. Before them it would miss an object whose lock the insert waits for.
 

@@ -4,10 +4,9 @@
  * Property: of two served values, the later one has the same version if no write committed between
  * them, and a higher one otherwise.
  *
- * Writers take no lock on the key and commit in any order. Any of them can empty a list, which then
- * counts as absent, or fill it again. The cleanup moves writes from the outbox to the version row, and
- * collects that row while the key is absent. Each of its statements has its own snapshot, and its
- * commit is a later step.
+ * Writers take no lock on the key and commit in any order; only the root row is locked. The cleanup
+ * moves writes from the outbox to the version row, and collects that row while the key is absent.
+ * Each of its statements has its own snapshot, and its commit is a later step.
  */
 
 mtype = { IDLE, STARTED, SAW_ABSENT, MARKING, DELETING };
@@ -19,13 +18,14 @@ typedef Writes {
 
 typedef Writer {
   byte number;        /* 0 without an open transaction. */
+  bool changes_root;  /* It inserts or deletes the root row. */
   bool precedes_mark  /* Its transaction id is below absent_since. */
 }
 
 Writer writers[WRITER_COUNT];
 Writes outbox, stored;
 byte last_number, started_count;
-bool is_present = true, is_marked;
+bool is_present = true, is_root_locked, is_marked;
 
 mtype collector = IDLE;
 byte seen_number;
@@ -59,12 +59,11 @@ inline commit_write() {
 #ifndef MUTANT_VERSION_WITHOUT_COUNT
   outbox.count++;
 #endif
-  if
-  :: is_present = true
-  :: is_present = false
-  fi;
+  is_present = is_present != WRITER.changes_root;
+  is_root_locked = is_root_locked && !WRITER.changes_root;
   has_unserved_write = true;
   WRITER.number = 0;
+  WRITER.changes_root = false;
   WRITER.precedes_mark = false
 }
 
@@ -91,7 +90,11 @@ active [WRITER_COUNT] proctype write_rows() {
   :: atomic {
        writers[_pid].number == 0 && started_count < WRITE_COUNT ->
        started_count++;
-       writers[_pid].number = last_number + 1
+       writers[_pid].number = last_number + 1;
+       if
+       :: !is_root_locked -> is_root_locked = true; writers[_pid].changes_root = true
+       :: skip
+       fi
      }
   :: atomic { writers[_pid].number != 0 -> i = _pid; commit_write(); i = 0 }
   od

@@ -17,7 +17,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -106,11 +105,6 @@ final class RowQuery {
 
   /** An undefined function, type or table. */
   private static final String[] UNDEFINED_NAME_STATES = {"42883", "42704", "42P01"};
-
-  private static final byte[] EMPTY_LIST = {'[', ']'};
-
-  /** Lets the cleanup forget an empty list's writes without changing its version. */
-  private static final long EMPTY_LIST_VERSION = 1;
 
   private static final int MAX_RETRY_COUNT = 3;
   private static final Duration PARTITION_LOCK_TIMEOUT = Duration.ofMillis(2);
@@ -388,7 +382,7 @@ final class RowQuery {
     }
     budget.remainingBytes -=
         rows.stream().mapToLong(row -> row.getLong("total_bytes")).max().orElseThrow();
-    keepReturnedKeys(connection, definition, rows);
+    keepReturnedKeys(connection, rows);
     int templateFlags = catalog.getTemplateFlags(definition);
     var results = new Result[rows.size()];
     for (Row row : rows) {
@@ -400,11 +394,10 @@ final class RowQuery {
     return List.of(results);
   }
 
-  private static void keepReturnedKeys(Connection connection, Definition definition, List<Row> rows)
-      throws SQLException {
+  private static void keepReturnedKeys(Connection connection, List<Row> rows) throws SQLException {
     String[] keys =
         rows.stream()
-            .filter(row -> hasReturnedKey(definition, row))
+            .filter(RowQuery::hasReturnedKey)
             .map(row -> row.getString("returned_key"))
             .toArray(String[]::new);
     if (keys.length > 0) {
@@ -413,14 +406,8 @@ final class RowQuery {
   }
 
   /** Returns whether a view's key is present although its version is marked for collection. */
-  private static boolean hasReturnedKey(Definition definition, Row row) {
-    return !row.isNull("returned_key") && !isEmptyList(definition, row.findBytes("value"));
-  }
-
-  private static boolean isEmptyList(Definition definition, byte @Nullable [] value) {
-    return definition instanceof CachedView view
-        && view.listing() == null
-        && Arrays.equals(value, EMPTY_LIST);
+  private static boolean hasReturnedKey(Row row) {
+    return !row.isNull("returned_key");
   }
 
   private static Result explainFailure(
@@ -440,14 +427,11 @@ final class RowQuery {
 
   static Result decodeResult(Definition definition, int templateFlags, Row row) {
     // A write that follows the end of a history gets its version from the next one.
-    if (hasReturnedKey(definition, row) || row.isTrue("follows_history")) {
+    if (hasReturnedKey(row) || row.isTrue("follows_history")) {
       return new Untracked(definition);
     }
     byte[] value = row.findBytes("value");
     long version = value == null ? Answer.NO_VERSION : row.getLong("version");
-    if (isEmptyList(definition, value)) {
-      version = EMPTY_LIST_VERSION;
-    }
     if (value != null
         && definition instanceof CachedView view
         && view.hasTemplates()

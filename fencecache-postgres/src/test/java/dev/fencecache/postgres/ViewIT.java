@@ -12,7 +12,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The values, invalidations and versions of views. */
 class ViewIT extends ViewFixture {
@@ -175,43 +174,6 @@ class ViewIT extends ViewFixture {
 
     assertThat(origin.read("top:7").version()).isEqualTo(emptiedVersion);
     assertThat(origin.read("top:9").version()).isEqualTo(unwrittenVersion);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"category_id = 8", "is_active = false"})
-  void collectsEmptiedListAndRaisesItsVersionWhenItReturns(String change) throws Exception {
-    closeResource(origin);
-    origin = startOriginWithFrequentCleanup();
-    for (int count = 0; count < 20; count++) {
-      runSql("UPDATE product SET rank = rank + 1");
-    }
-    long version = origin.read("top:7").version();
-
-    runSql("UPDATE product SET " + change);
-    long emptyVersion = origin.read("top:7").version();
-    waitForRowCount("outbox", 0);
-    String countSql = "SELECT count(*) FROM fencecache.write_summary WHERE key = 'top:7'";
-    TestOrigin.waitUntil(() -> queryLong(connection, countSql) == 0);
-
-    assertThat(origin.read("top:7").version()).isEqualTo(emptyVersion).isNotEqualTo(version);
-    runSql("UPDATE product SET category_id = 7, is_active = true WHERE id = 42");
-    assertThat(origin.read("top:7").version()).isGreaterThan(version);
-  }
-
-  @Test
-  void servesEmptyListWhileItsVersionIsMarkedForCollection() throws Exception {
-    closeResource(origin);
-    origin = startOriginWithFrequentCleanup();
-    runSql("UPDATE product SET is_active = false");
-    beginTransaction("SELECT pg_current_xact_id()");
-    String countSql =
-        "SELECT count(absent_since) FROM fencecache.write_summary WHERE key = 'top:7'";
-    waitForRowCount("outbox", 0);
-    TestOrigin.waitUntil(() -> queryLong(connection, countSql) == 1);
-    closeResource(origin);
-
-    assertThat(startPrimaryOrigin().readText("top:7")).isEqualTo("[]");
-    assertThat(queryLong(connection, countSql)).isEqualTo(1);
   }
 
   @Test

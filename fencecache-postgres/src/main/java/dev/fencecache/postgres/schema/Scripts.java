@@ -156,7 +156,6 @@ final class Scripts {
              key_values = %5$s,
              key_expression = %6$s,
              definition = %7$s,
-             row_condition = %8$s,
              fingerprint = ARRAY['the definition#']
        WHERE key_prefix = %1$s;
       DELETE FROM fencecache.source_table WHERE key_prefix = %1$s;
@@ -168,8 +167,7 @@ final class Scripts {
                     tableOptions,
                     quoteLiteral(key.createValueList()),
                     quoteLiteral(key.createKeyExpression("", "t.")),
-                    quoteLiteral(definition.formatJson()),
-                    quoteLiteral(location.condition())));
+                    quoteLiteral(definition.formatJson())));
     List<Source> sources = definition.listSources();
     for (int index = 0; index < sources.size(); index++) {
       Source source = sources.get(index);

@@ -113,7 +113,7 @@ BEGIN
          edit_number = greatest(s.edit_number, excluded.edit_number), folded_number = excluded.folded_number;
 END $$;
 
--- Returns those of the keys for which the table, or a view's root table, has no row that counts. A key from before
+-- Returns those of the keys for which the table, or a view's root table, has no row. A key from before
 -- a change of the key's columns may not be a value of their types.
 CREATE OR REPLACE FUNCTION fencecache.list_absent_keys(
   cached fencecache.cached_table, INOUT keys text[]) LANGUAGE plpgsql AS $$
@@ -121,8 +121,8 @@ BEGIN
   IF keys <> '{}' THEN
     EXECUTE format(
       'SELECT ARRAY(SELECT c.key FROM unnest($1) c (key), substr(c.key, $2) w (primary_key)
-                     WHERE NOT EXISTS (SELECT FROM %I.%I t WHERE %s AND %s OFFSET 0))',
-      cached.schema_name, cached.table_name, fencecache.match_key(cached), cached.row_condition)
+                     WHERE NOT EXISTS (SELECT FROM %I.%I t WHERE %s OFFSET 0))',
+      cached.schema_name, cached.table_name, fencecache.match_key(cached))
     INTO keys USING keys, length(cached.key_prefix) + 1;
   END IF;
 EXCEPTION WHEN data_exception THEN
@@ -192,7 +192,7 @@ END $$;
 
 -- Visits the next chunk of a prefix's summaries, and returns whether that found much to do. The summary
 -- of an absent key can go once no permit precedes its edit, and every write to come has a number above
--- its version. An empty list has a constant version, and so counts as absent, except in a listing.
+-- its version. An empty list is a value, and keeps its version.
 CREATE OR REPLACE FUNCTION fencecache.collect_versions(prefix text, chunk_size integer) RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -211,7 +211,7 @@ BEGIN
   END IF;
   SELECT * INTO cached FROM fencecache.cached_table t
    WHERE key_prefix = prefix AND fencecache.is_tracked(t);
-  IF NOT FOUND OR (cached.definition::json ->> 'list' = 'true' AND cached.definition::json ->> 'listing' IS NOT NULL) THEN
+  IF NOT FOUND OR cached.definition::json ->> 'list' = 'true' THEN
     RETURN false;
   END IF;
   SELECT array_agg(key ORDER BY key),

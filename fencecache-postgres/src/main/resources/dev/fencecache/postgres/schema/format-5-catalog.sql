@@ -3,9 +3,6 @@
 -- The virtual ids of open transactions that can have written without the trigger. See track_open_writers.
 ALTER TABLE fencecache.cached_table ADD unrecorded_writers text[] NOT NULL DEFAULT '{}';
 
--- The SQL condition that the row t belongs to the value of its key.
-ALTER TABLE fencecache.cached_table ADD row_condition text NOT NULL DEFAULT 'true';
-
 -- See trust_catalog.
 ALTER TABLE fencecache.installation ADD is_catalog_trusted boolean NOT NULL DEFAULT false;
 
