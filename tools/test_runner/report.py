@@ -9,6 +9,7 @@ from .job import LOG_DIRECTORY, Job, Result
 DURATION_FILE = Path(__file__).with_name("durations.json")
 DEFAULT_DURATION_S = 90
 EXCERPT_LINE_COUNT = 60
+SUMMARY_LINE_COUNT = 8
 # Where the failures begin in the output of JUnit, pytest and Maven.
 FAILURE_START = re.compile(r"^(Failures \(\d+\):|=+ (FAILURES|ERRORS) =+|\[ERROR]|\[WARNING] .*\.java:)", re.MULTILINE)
 LIBRARY_FRAME = re.compile(r"\s+(at )?(java\.base/|org\.junit\.|org\.assertj\.|\[\.\.\.\])")
@@ -30,7 +31,7 @@ def print_result(result: Result) -> None:
 
 
 def print_summary(results: list[Result]) -> None:
-    """Prints the failed jobs' names last, where a truncated log still shows them."""
+    """Prints the failed jobs' names and causes last, where a truncated log still shows them."""
     failures = [result for result in results if result.failure]
     for result in failures:
         print(f"\n===== FAILED {result.job.name}: {result.failure}\n{read_failure_excerpt(result.job)}")
@@ -40,6 +41,8 @@ def print_summary(results: list[Result]) -> None:
     (LOG_DIRECTORY / "times.txt").write_text("\n".join([stage_table, "", "duration_s\tcpu_s\tjob", *rows, ""]))
     for result in failures:
         print(f"FAILED {result.job.name}\n       log: {result.job.get_log_file()}")
+        for line in read_failure_excerpt(result.job).splitlines()[:SUMMARY_LINE_COUNT]:
+            print(f"       {line}")
     duration_s = max((result.end_s for result in results), default=0)
     print(f"{len(results) - len(failures)} of {len(results)} jobs passed in {duration_s:.0f} s")
 
