@@ -46,6 +46,6 @@ An earlier comparison of three runs each showed no gain: 66% to 87% without, and
 
 In the sale, cores: the primary's backends 4.0, the clients' event loops 3.6, cache nodes 3.2, replay and replication 3.6, the standbys' backends 2.1, compilers 2.0, load generators and their SQL threads 2.3, the standbys' origins 1.3. The generators alone are 9 ms late at p99.9, so this machine cannot show 99.9% at scale 0.5.
 
-The standbys' CPU rose to 10 cores in the last phases, and `zone_return` had a generator lateness of 795 ms. Neither is explained yet.
+The standbys' CPU rose to 10 cores in the last phases, and `zone_return` had a generator lateness of 795 ms. [main-job-profile.md](main-job-profile.md#the-return-of-a-zone) has the causes.
 
 On the write ramp the primary uses about 2.7 times the CPU of the control: 12.2 against 4.5 cores at 37,500 rows a second. That includes rounds, reads after writes and the checker's version query. The step of 43,900 had 99.85% on time, and that of 51,400 had 99.99%.
