@@ -1,7 +1,10 @@
-"""Commits, reads and administration while no promotable standby confirms commits."""
+"""Commits, reads and administration while standbys confirm no commits, or cancel statements."""
 
+import itertools
 import os
 import signal
+import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -13,6 +16,7 @@ from harness import Cluster, Database, expect_failure, wait_until
 from harness.gateway import put_value
 from test_promotion import install_table, retry_command, retry_put, start_copy, wait_for_warning
 
+ROW_COUNT = 20_000
 BRAND_SQL = "CREATE TABLE brand (id int PRIMARY KEY, name text)"
 
 StandbyStarter = Callable[[Database], Database]
@@ -33,6 +37,44 @@ def create_standby_starter(directory: Path) -> Iterator[StandbyStarter]:
     yield start_standby
     for standby in standbys:
         standby.run_program("pg_ctl", "stop", "--mode=immediate", check=False)
+
+
+def test_no_read_fails_while_replay_cancels_statements(
+        database: Database, cluster: Cluster, start_standby: StandbyStarter) -> None:
+    install_table(database, cluster)
+    database.run_sql(f"INSERT INTO product SELECT id, 'Desk' FROM generate_series(2, {ROW_COUNT}) id;"
+                     " CREATE TABLE counter AS SELECT 0 AS value")
+    standby = start_standby(database)
+    standby.run_sql("ALTER SYSTEM SET max_standby_streaming_delay = 0")
+    standby.run_sql("SELECT pg_reload_conf()")
+    cluster.start_nodes("--postgres-url", database.url, "--unpromotable-replica-url", standby.url)
+    retry_command(cluster, "GET", "product:1")
+    unread_ids = itertools.count(2)
+    finished = threading.Event()
+
+    def remove_row_versions() -> None:
+        with database.open_session() as session:
+            session.execute("SET synchronous_commit = local")
+            while not finished.is_set():
+                session.execute("UPDATE counter SET value = value + 1")
+                session.execute("VACUUM (TRUNCATE false) counter")
+
+    def has_many_conflicts() -> bool:
+        row_ids = list(itertools.islice(unread_ids, 100))
+        values = gateway.mget([f"product:{row_id}" for row_id in row_ids])
+        assert values == [b'{"id":%d,"title":"Desk"}' % row_id if row_id <= ROW_COUNT else None for row_id in row_ids]
+        return (standby.directory / "server.log").read_text().count("conflict with recovery") >= 5
+
+    with ThreadPoolExecutor() as executor, cluster.connect_gateway() as gateway:
+        writer = executor.submit(remove_row_versions)
+        try:
+            deadline = time.monotonic() + 180
+            while not has_many_conflicts():
+                assert time.monotonic() < deadline, "the replay canceled too few statements"
+                time.sleep(0.05)
+        finally:
+            finished.set()
+        writer.result()
 
 
 def test_commit_is_refused_while_unpromotable_standby_streams_from_unlisted_one(

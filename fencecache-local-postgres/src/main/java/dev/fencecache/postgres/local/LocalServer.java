@@ -193,10 +193,18 @@ public final class LocalServer implements AutoCloseable {
     }
   }
 
-  /** Changes a setting that needs no restart. */
+  /** Changes a setting that needs no restart. It tries again if a standby's replay cancels that. */
   public void changeSetting(String name, String value) {
-    runSql(
-        "ALTER SYSTEM SET %s = $value$%s$value$".formatted(name, value), "SELECT pg_reload_conf()");
+    try {
+      runSql(
+          "ALTER SYSTEM SET %s = $value$%s$value$".formatted(name, value),
+          "SELECT pg_reload_conf()");
+    } catch (IllegalStateException e) {
+      if (!(e.getCause() instanceof SQLException cause && "40001".equals(cause.getSQLState()))) {
+        throw e;
+      }
+      changeSetting(name, value);
+    }
   }
 
   /**

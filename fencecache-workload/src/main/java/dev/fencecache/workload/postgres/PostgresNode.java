@@ -4,6 +4,7 @@ import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.process.Signals;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
+import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.local.LocalServer;
 import dev.fencecache.workload.log.FaultLog.EndedHistory;
@@ -29,6 +30,8 @@ import java.util.stream.Stream;
  */
 final class PostgresNode implements ManagedProcess {
   private static final Duration PROMOTION_DETECTION_TIME = Duration.ofMillis(500);
+  private static final Duration PROMOTION_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration PROMOTION_POLL_INTERVAL = Duration.ofMillis(20);
 
   private static final String HISTORY_QUERY =
       "SELECT history_id FROM fencecache.batch ORDER BY position DESC LIMIT 1";
@@ -116,7 +119,7 @@ final class PostgresNode implements ManagedProcess {
   @Override
   public List<EndedHistory> promoteReplica(RunClock clock) {
     try (Connection connection = server.openConnection()) {
-      long historyId = Sql.queryRow(connection, HISTORY_QUERY).getLong("history_id");
+      long historyId = queryStandby(connection, HISTORY_QUERY).getLong("history_id");
       JdbcUrl oldPrimaryUrl = new JdbcUrl(SqlWriter.readPrimaryUrl(deployment.secrets()));
       long lossStartMicros =
           promoteServer(
@@ -157,11 +160,32 @@ final class PostgresNode implements ManagedProcess {
   static long promoteServer(Connection connection, RunClock clock, Runnable onPromotion)
       throws SQLException {
     // The promotion starts a checkpoint, whose time is no bound on the replayed commits.
-    long checkpointSeconds = Sql.queryRow(connection, CHECKPOINT_QUERY).getLong("seconds");
-    Sql.runStatements(connection, "SELECT pg_promote()");
+    long checkpointSeconds = queryStandby(connection, CHECKPOINT_QUERY).getLong("seconds");
+    // A statement that waited for the promotion would hold a snapshot, for which the replay waits.
+    long startNanos = System.nanoTime();
+    queryStandby(connection, "SELECT CASE WHEN pg_is_in_recovery() THEN pg_promote(false) END");
+    while (queryStandby(connection, "SELECT pg_is_in_recovery()").isTrue("pg_is_in_recovery")) {
+      if (System.nanoTime() - startNanos > PROMOTION_TIMEOUT.toNanos()) {
+        throw new SQLException("the recovery did not end within timeout=" + PROMOTION_TIMEOUT);
+      }
+      LockSupport.parkNanos(PROMOTION_POLL_INTERVAL.toNanos());
+    }
     onPromotion.run();
     return clock.readMicros()
         - Sql.queryRow(connection, REPLAY_AGE_QUERY, checkpointSeconds).getLong("age_micros");
+  }
+
+  /** Repeats {@code query} if the replay cancels it. */
+  private static Row queryStandby(Connection connection, String query) throws SQLException {
+    while (true) {
+      try {
+        return Sql.queryRow(connection, query);
+      } catch (SQLException e) {
+        if (!Sql.hasState(e, "40")) {
+          throw e;
+        }
+      }
+    }
   }
 
   private static Optional<Long> findHistoryId(JdbcUrl url) {
