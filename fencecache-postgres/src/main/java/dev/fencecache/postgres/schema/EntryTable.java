@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.Definition.KeyLocation;
 import dev.fencecache.postgres.schema.Listing.SortColumn;
+import dev.fencecache.postgres.schema.Selection.SortKey;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -14,6 +16,9 @@ import java.util.stream.IntStream;
 
 /** Generates the SQL that creates and reads the table of one listing's items. */
 final class EntryTable {
+  /** The items that follow a list's pages in a new window, so that a removal needs no scan. */
+  private static final int SPARE_ITEM_COUNT = 16;
+
   private final CachedView view;
   private final Listing listing;
 
@@ -74,15 +79,60 @@ final class EntryTable {
         .formatted(toSql(), joinSortColumns(this::formatSortType), createOrder());
   }
 
-  /** Returns the query for {@code page_digests} and {@code last_root} of the list {@code c.key}. */
+  int getPageCount() {
+    return listing.paging() == null ? 1 : listing.paging().maxPageCount();
+  }
+
+  /**
+   * Returns the query for the window of the list {@code c.key}, as the columns of its summary. It
+   * reads one further item: if that equals the last, the window does not have all equal ones.
+   */
   String createPageScan() {
-    int itemCount =
-        getPageSize() * (listing.paging() == null ? 1 : listing.paging().maxPageCount());
+    int itemCount = getPageSize() * getPageCount();
+    int windowSize = itemCount + (listing.paging() == null ? 0 : SPARE_ITEM_COUNT);
     return """
-        SELECT fencecache.digest_pages(string_agg(item_digest, ''), %s) AS page_digests,
-               (array_agg(root))[%s] AS last_root
-          FROM (%s) e"""
-        .formatted(getPageSize(), itemCount, createScan("item_digest, root", "c.key", itemCount));
+        SELECT fencecache.digest_pages(substr(digests, 1, 16 * %1$s), %2$s) AS page_digests,
+               CASE WHEN hashes[%3$s + 1] IS NOT NULL THEN roots[%3$s] END AS last_root,
+               CASE WHEN (hashes[%3$s] = hashes[%3$s + 1]) IS NOT TRUE THEN hashes[:%3$s] END AS item_hashes
+          FROM (SELECT string_agg(item_digest, '') AS digests, array_agg(root) AS roots,
+                       array_agg(fencecache.hash_item(item_digest)) AS hashes
+                  FROM (%4$s) e) items"""
+        .formatted(
+            itemCount,
+            getPageSize(),
+            windowSize,
+            createScan("item_digest, root", "c.key", windowSize + 1));
+  }
+
+  /**
+   * Returns the SQL for the digest of the last entry before {@code c}, none of whose sort columns
+   * is NULL. Each alternative is one index seek, and the nearest comes first.
+   */
+  String createPredecessorDigest() {
+    List<SortKey> sortKeys = view.selection().sortKeys();
+    var conditions = new ArrayList<String>();
+    String equalities = "key = c.key";
+    for (int index = 0; index < sortKeys.size(); index++) {
+      SortKey sortKey = sortKeys.get(index);
+      String column = getSortColumnName(index);
+      if (sortKey.descending() != sortKey.reversesNulls()) {
+        conditions.addFirst("%s AND %s IS NULL".formatted(equalities, column));
+      }
+      conditions.addFirst(
+          "%1$s AND %2$s %3$s c.%2$s"
+              .formatted(equalities, column, sortKey.descending() ? ">" : "<"));
+      equalities += " AND %1$s = c.%1$s".formatted(column);
+    }
+    conditions.addFirst(equalities + " AND item_digest < c.item_digest");
+    String reverseOrder =
+        "key DESC%s, item_digest DESC"
+            .formatted(joinSortColumns(index -> sortKeys.get(index).reverse().formatDirection()));
+    return conditions.stream()
+        .map(
+            condition ->
+                "(SELECT item_digest FROM %s WHERE %s ORDER BY %s LIMIT 1)"
+                    .formatted(toSql(), condition, reverseOrder))
+        .collect(Collectors.joining(",\n             ", "coalesce(", ")"));
   }
 
   /** Returns the SQL for the value of {@code w.primary_key}. */

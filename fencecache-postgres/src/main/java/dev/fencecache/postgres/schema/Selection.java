@@ -30,6 +30,10 @@ public record Selection(
       this(column, descending, false);
     }
 
+    SortKey reverse() {
+      return new SortKey(column, !descending, reversesNulls);
+    }
+
     String toSql() {
       return Sql.quoteIdentifier(column) + formatDirection();
     }

@@ -36,12 +36,26 @@ ALTER TABLE fencecache.listing_change REPLICA IDENTITY FULL;
 
 -- A row for each paged list that has items. key is that of its pages, without the number. The other
 -- columns save a step the scans of the list, and are NULL after a change while the listing was behind.
+-- They describe its window: the items of its pages, and a few further ones.
 CREATE TABLE fencecache.listing_summary (
   item_count bigint NOT NULL,
   key text COLLATE "C" PRIMARY KEY,
+  page_digests bytea[],        -- Also NULL after shift_window.
+  last_root text COLLATE "C",  -- That of the window's last item, if the list has more.
+  item_hashes integer[]        -- In order, of every item that does not follow that one.
+) WITH (fillfactor = 50, toast_tuple_target = 8160);
+
+-- A list whose window or count a step changes, with the columns of its summary before any scan.
+CREATE TYPE fencecache.listing_update AS (
+  key text COLLATE "C",
+  item_count bigint,
+  count_change bigint,
+  needs_scan boolean,
+  changed_pages integer[],
   page_digests bytea[],
-  last_root text COLLATE "C"  -- That of the last page's last item, if the list has so many.
-) WITH (fillfactor = 50);
+  last_root text COLLATE "C",
+  item_hashes integer[]
+);
 
 -- What one transaction does for a listing, together with its helpers.
 CREATE TYPE fencecache.listing_step AS (

@@ -9,6 +9,7 @@ DECLARE
   chunk_size CONSTANT integer := CASE WHEN is_awaited THEN step.chunk_size ELSE 0 END;
   root_limit CONSTANT integer := chunk_size;
   entry_limit CONSTANT integer := CASE WHEN is_awaited THEN 4 * chunk_size END;
+  max_shift_count CONSTANT integer := 32;  -- More changes to a window cost as much as its scan.
   share_count CONSTANT integer := step.share_count;
   share_index CONSTANT integer := step.share_index;
   listing_time timestamptz;
@@ -17,10 +18,7 @@ DECLARE
   new_entries ${entryTable}[];
   old_entry_count integer;
   removed_ids tid[];
-  changed_keys text[];
-  count_changes integer[];
-  changes_pages boolean[];
-  old_summaries fencecache.listing_summary[];
+  updates fencecache.listing_update[];
 BEGIN
   LOCK ${sourceTables}, ${entryTable} IN ACCESS SHARE MODE;
   -- One snapshot shows the rows and the changes since the step began, so a list reflects each
@@ -57,62 +55,79 @@ BEGIN
   changed AS MATERIALIZED (
     SELECT * FROM (SELECT *, bool_or(is_changed) OVER (PARTITION BY root, key) AS is_replaced FROM compared) marked
      WHERE is_replaced),
-  -- A change that follows the last page's last item, which has the sign 0 here, alters no page.
+  -- A change that follows the window's last item, which has the sign 0 here, alters no page.
   ranked AS (
-    SELECT key, sign, row_number() OVER (PARTITION BY key ORDER BY ${entryOrder}, sign = 0) AS rank
+    SELECT *, row_number() OVER (PARTITION BY key ORDER BY ${entryOrder}, sign = 0) AS rank
       FROM (SELECT sign, key, item_digest ${sortColumns} FROM changed WHERE key IS NOT NULL
             UNION ALL
             SELECT 0, e.key, item_digest ${sortColumns}
               FROM (SELECT DISTINCT key FROM changed WHERE ${isPaged}) c,
                    LATERAL (SELECT last_root FROM fencecache.listing_summary WHERE key = prefix || c.key OFFSET 0) s,
                    LATERAL (SELECT * FROM ${entryTable} WHERE root = s.last_root OFFSET 0) e
-             WHERE e.key = c.key) entries)
+             WHERE e.key = c.key) entries),
+  bounded AS (
+    SELECT *, sign <> 0 AND rank < coalesce(end_rank, rank + 1) AS is_in_window,
+           is_awaited AND ${isPaged} AND coalesce(end_rank, last_rank) <= max_shift_count AS may_shift
+      FROM (SELECT *, max(rank) FILTER (WHERE sign = 0) OVER list AS end_rank, max(rank) OVER list AS last_rank
+              FROM ranked WINDOW list AS (PARTITION BY key)) r),
+  changed_list AS (
+    SELECT key, sum(sign) AS count_change, bool_or(is_in_window) AS changes_window,
+           bool_and(may_shift AND (NOT is_in_window OR sign < 0 OR num_nulls(key ${sortColumns}) = 0))
+             AND count(*) FILTER (WHERE sign = 0) <= 1 AS may_shift,
+           array_agg(item_digest ORDER BY rank) FILTER (WHERE may_shift AND is_in_window AND sign < 0) AS removed_digests,
+           array_agg(item_digest ORDER BY rank) FILTER (WHERE may_shift AND is_in_window AND sign > 0) AS added_digests,
+           array_agg(${predecessorDigest} ORDER BY rank)
+             FILTER (WHERE may_shift AND is_in_window AND sign > 0) AS predecessor_digests
+      FROM bounded c GROUP BY key HAVING bool_or(is_in_window) OR sum(sign) <> 0)
   SELECT (SELECT count(*) FROM old_entry), ARRAY(SELECT row_id FROM changed WHERE sign < 0),
          ARRAY(SELECT ROW(root, key, key_hash, item, item_digest, stable_from, stable_until ${sortColumns})::${entryTable}
                  FROM changed WHERE sign > 0),
-         array_agg(key), array_agg(count_change), array_agg(is_on_page)
-    INTO old_entry_count, removed_ids, new_entries, changed_keys, count_changes, changes_pages
-    FROM (SELECT key, sum(sign) AS count_change,
-                 coalesce(min(rank) FILTER (WHERE sign <> 0) < max(rank) FILTER (WHERE sign = 0), true) AS is_on_page
-            FROM ranked GROUP BY key) keys
-   WHERE is_on_page OR count_change <> 0;
+         array_agg(ROW(
+           c.key, coalesce(s.item_count, 0) + count_change, count_change, changes_window AND changed_pages IS NULL,
+           changed_pages,
+           CASE WHEN NOT changes_window THEN s.page_digests
+                WHEN is_awaited AND changed_pages IS NULL
+                THEN coalesce(s.page_digests, (SELECT page_digests FROM (${pageScan}) scan)) END,
+           s.last_root, CASE WHEN changes_window THEN shifted.item_hashes ELSE s.item_hashes END)::fencecache.listing_update)
+    INTO old_entry_count, removed_ids, new_entries, updates
+    FROM changed_list c
+    LEFT JOIN LATERAL (SELECT * FROM fencecache.listing_summary WHERE key = prefix || c.key OFFSET 0) s ON true
+    LEFT JOIN LATERAL (
+      SELECT * FROM fencecache.shift_window(
+                      s.item_hashes, s.last_root IS NULL, coalesce(removed_digests, '{}'), coalesce(added_digests, '{}'),
+                      predecessor_digests, ${pageSize}, ${pageCount})
+       WHERE changes_window AND may_shift AND s.item_hashes IS NOT NULL OFFSET 0) shifted ON true;
   IF old_entry_count = entry_limit THEN
     PERFORM fencecache.reject_large_change();
   END IF;
 
   IF removed_ids <> '{}' OR cardinality(new_entries) > 0 THEN
-    old_summaries := ARRAY(
-      SELECT ROW(coalesce(s.item_count, 0), c.key, coalesce(s.page_digests,
-                 CASE WHEN is_awaited AND c.is_on_page THEN (SELECT page_digests FROM (${pageScan}) scan) END),
-               s.last_root)::fencecache.listing_summary
-        FROM unnest(changed_keys, changes_pages) c (key, is_on_page)
-        LEFT JOIN LATERAL (SELECT * FROM fencecache.listing_summary WHERE key = prefix || c.key OFFSET 0) s ON true);
     DELETE FROM ${entryTable} WHERE ctid = ANY (removed_ids);
     INSERT INTO ${entryTable} SELECT * FROM unnest(new_entries);
-    -- An inserted item shifts all later pages, so each page's content is compared.
+    -- An inserted item shifts all later pages, so a scan compares each page's content.
     WITH list AS MATERIALIZED (
-      SELECT prefix || c.key AS key, c.item_count + count_change AS item_count, count_change,
-             c.page_digests AS old_digests,
-             CASE WHEN is_on_page THEN scan.page_digests ELSE c.page_digests END AS new_digests,
-             CASE WHEN is_on_page THEN scan.last_root ELSE c.last_root END AS last_root
-        FROM unnest(old_summaries, count_changes, changes_pages)
-             c (item_count, key, page_digests, last_root, count_change, is_on_page)
+      SELECT prefix || c.key AS key, item_count, count_change, changed_pages, c.page_digests AS old_digests,
+             CASE WHEN needs_scan THEN scan.page_digests ELSE c.page_digests END AS new_digests,
+             CASE WHEN needs_scan THEN scan.last_root ELSE c.last_root END AS last_root,
+             CASE WHEN needs_scan THEN scan.item_hashes ELSE c.item_hashes END AS item_hashes
+        FROM unnest(updates) c
         LEFT JOIN LATERAL (SELECT * FROM (${pageScan} OFFSET 0) scan
-                            WHERE is_awaited AND is_on_page OFFSET 0) scan ON true),
+                            WHERE is_awaited AND needs_scan OFFSET 0) scan ON true),
     emptied AS (
       DELETE FROM fencecache.listing_summary
        WHERE key = ANY (ARRAY(SELECT key FROM list WHERE ${isPaged} AND item_count = 0))),
     stored AS (
       INSERT INTO fencecache.listing_summary
-      SELECT item_count, key, new_digests, last_root FROM list WHERE ${isPaged} AND item_count <> 0
-      ON CONFLICT (key) DO UPDATE
-         SET (item_count, page_digests, last_root) = (excluded.item_count, excluded.page_digests, excluded.last_root))
+      SELECT item_count, key, new_digests, last_root, item_hashes FROM list WHERE ${isPaged} AND item_count <> 0
+      ON CONFLICT (key) DO UPDATE SET (item_count, page_digests, last_root, item_hashes) =
+        (excluded.item_count, excluded.page_digests, excluded.last_root, excluded.item_hashes))
     INSERT INTO fencecache.outbox (transaction_id, write_number, write_id, key, is_view)
     SELECT pg_current_xact_id(), fencecache.get_next_write_number(), fencecache.get_next_write_id(), written_key, true
       FROM list,
            LATERAL (SELECT CASE WHEN ${isPaged} THEN page::text END
                       FROM unnest(old_digests, new_digests) WITH ORDINALITY digests (old_digest, new_digest, page)
                      WHERE old_digest IS DISTINCT FROM new_digest
+                    UNION ALL SELECT unnest(changed_pages)::text
                     UNION ALL SELECT 'count' WHERE ${isPaged} AND count_change <> 0) p (page),
            concat(list.key, page) written_key
      WHERE is_awaited AND octet_length(written_key) <= ${maxKeyBytes};

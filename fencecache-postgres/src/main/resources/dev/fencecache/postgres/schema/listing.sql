@@ -90,6 +90,69 @@ BEGIN
   RETURN digests;
 END $$;
 
+CREATE OR REPLACE FUNCTION fencecache.hash_item(digest bytea) RETURNS integer LANGUAGE sql IMMUTABLE AS $$
+  SELECT (get_byte(digest, 0) << 24) | (get_byte(digest, 1) << 16) | (get_byte(digest, 2) << 8) | get_byte(digest, 3)
+$$;
+
+-- Applies changes to the hashes of a window, and returns the pages whose items differ. Both results are
+-- NULL if the list must be scanned instead. Each array of digests is in the list's order. A predecessor
+-- is the last old item before an added one, or NULL. Every such item is in the window, so a hash that
+-- occurs once gives its index. Only indexes decide which pages change, so a collision only costs a scan.
+CREATE OR REPLACE FUNCTION fencecache.shift_window(
+  hashes integer[], is_whole_list boolean, removed_digests bytea[], added_digests bytea[], predecessor_digests bytea[],
+  page_size integer, page_count integer, OUT item_hashes integer[], OUT changed_pages integer[])
+LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+  max_spare_count CONSTANT integer := 32;
+  old_count CONSTANT integer := cardinality(hashes);
+  new_count CONSTANT integer := old_count + cardinality(added_digests) - cardinality(removed_digests);
+  old_indexes integer[] := '{}';  -- Of the removed items.
+  new_indexes integer[] := '{}';  -- Of the added items.
+  matches integer[];
+  start_index integer;
+BEGIN
+  FOR index IN 1 .. cardinality(removed_digests) LOOP
+    matches := array_positions(hashes, fencecache.hash_item(removed_digests[index]));
+    IF cardinality(matches) <> 1 OR (matches[1] = old_count AND NOT is_whole_list) THEN
+      RETURN;
+    END IF;
+    old_indexes := old_indexes || matches;
+  END LOOP;
+  FOR index IN 1 .. cardinality(added_digests) LOOP
+    matches := CASE WHEN predecessor_digests[index] IS NULL THEN '{0}'
+                    ELSE array_positions(hashes, fencecache.hash_item(predecessor_digests[index])) END;
+    IF cardinality(matches) <> 1 THEN
+      RETURN;
+    END IF;
+    new_indexes := new_indexes || (matches[1] + index - width_bucket(matches[1], old_indexes));
+  END LOOP;
+  IF new_count > page_size * page_count + max_spare_count
+     OR (new_count < page_size * page_count AND NOT is_whole_list) THEN
+    RETURN;
+  END IF;
+  item_hashes := hashes;
+  changed_pages := '{}';
+  IF old_indexes = new_indexes AND removed_digests = added_digests THEN
+    RETURN;
+  END IF;
+  FOR index IN REVERSE cardinality(old_indexes) .. 1 LOOP
+    item_hashes := item_hashes[:old_indexes[index] - 1] || item_hashes[old_indexes[index] + 1:];
+  END LOOP;
+  FOR index IN 1 .. cardinality(new_indexes) LOOP
+    item_hashes := item_hashes[:new_indexes[index] - 1] || fencecache.hash_item(added_digests[index])
+                   || item_hashes[new_indexes[index]:];
+  END LOOP;
+  -- A page is as it was if equally many items were removed and added before it, and none on it.
+  FOR page IN (least(old_indexes[1], new_indexes[1]) - 1) / page_size + 1
+              .. least(page_count, (greatest(old_count, new_count) - 1) / page_size + 1) LOOP
+    start_index := (page - 1) * page_size;
+    IF least(width_bucket(start_index, old_indexes), width_bucket(start_index, new_indexes)) < greatest(
+         width_bucket(start_index + page_size, old_indexes), width_bucket(start_index + page_size, new_indexes)) THEN
+      changed_pages := changed_pages || page;
+    END IF;
+  END LOOP;
+END $$;
+
 CREATE OR REPLACE FUNCTION fencecache.require_tracked_listing(prefix text, planned_id uuid) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
