@@ -42,15 +42,16 @@ One million products, 2,000 categories of up to 200,000, and 20 pages of 24. Eac
 
 A step also has a fixed cost of about 2.5 ms. For comparison, the writer's batched `UPDATE` costs 42 µs a row, and `CREATE TABLE AS` of the join 2 µs.
 
-**What stands in the way is the scan.** It takes 2.1 µs per item, and 0.28 µs directly after a `VACUUM`: random edits leave almost no page of the entry table all-visible, so each index entry costs a random heap fetch. An earlier variant scanned each list before and after; storing the pages' digests and the last shown item halved that. Without any scan, an edit would cost about 130 µs. These ways to avoid it are not built:
+The scan takes 2.1 µs per item, and 0.28 µs directly after a `VACUUM`: random edits leave almost no page of the entry table all-visible, so each index entry costs a random heap fetch. An earlier variant scanned each list before and after; storing the pages' digests and the last shown item halved that. These would avoid it:
 
-| Way | Estimated cost |
+| Way | Result |
 |---|---|
-| Invalidate every page of a changed list | 20 outbox rows, which cost as much as the scan, and three times the misses |
-| Store one item per page with its rank, and shift the ranks | About 25 µs a list, but a fifth more invalidations once the ranks drift |
-| Store a 4-byte hash of each shown item, and seek each new item's predecessor. Positions decide the invalidations, so a repeated hash only costs a scan. | About 150 µs and up to 2 KB of WAL a list, and still exact. This is the one to try next. |
+| Invalidate every page of a changed list | Not built: 20 outbox rows cost about as much as the scan, and cause three times the misses. |
+| Store one item per page with its rank, and shift the ranks | Not built: about 25 µs a list, but a fifth more invalidations once the ranks drift. |
+| Store the shown items' digests | Not built: up to 8 KB of WAL a list. |
+| **Store a 4-byte hash of each shown item, and seek each new item's predecessor** | 140, 165 and 132 µs an edit against 311, 343 and 324, in three alternations, with a tenth more WAL. Indexes decide the invalidations, so a repeated hash only costs a scan. So does a NULL in a new item's sort columns. |
 
-Three connections make up for it. These are runs of `scripts/bench-postgres listings` on 10 shared vCPUs; [the manual](../docs/benchmarks.md#listings) has the current figures.
+Before that last change, these were runs of `scripts/bench-postgres listings` on 10 shared vCPUs; [the manual](../docs/benchmarks.md#listings) has the current figures.
 
 | | In rounds | In steps |
 |---|---|---|
