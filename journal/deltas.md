@@ -45,6 +45,8 @@ By itself, with near caches of 0.6% of the table as with 100 clients:
 | Off | 1,668 | 0.080 |
 | On | 1,402 | 0.071 |
 
+At scale 0.5 the sale then had 0.143 on a quiet host: writers 0.047, clients' reads and fills 0.075, feed and deltas 0.014. With 61 and 707 s of stolen processor time it had 0.150 and 0.173, because reads leave stalled nodes. With Zipf 0.8 at scale 0.06, the clients' reads and fills alone are 0.155.
+
 | Not built | Why |
 |---|---|
 | A feed that each zone collects from its own copies | It saves about 0.02. A large edit would reach near caches only after a miss in each zone. |

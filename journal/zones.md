@@ -69,6 +69,18 @@ At scale 0.5, a quarter of the remote reads missed in their zone, and they were 
 | Copies evicted owned rows, whose miss is a database read. | Copies stay spare entries while the owned rows fit. | 450 database misses a second | 310, against 190 without zones |
 | While an owner was out, its substitute read the database for rows that the third zone had. | It asks that zone first. | Not measured by itself | |
 
+Three alternating runs of 5dae7c73 at scale 0.5, with 12 nodes, 12 clients and TLS on 32 vCPUs. The host was contended in the first two, so only the last compares the layouts.
+
+| Seconds that the vCPUs waited, without and with zones | 575, 707 | 146, 61 | 7, 2 |
+|---|---|---|---|
+| `sale` on time, %, without and with zones | 81.6, 89.0 | 96.8, 98.9 | 99.937, 99.952 |
+| All processes, µs per key | 117.5, 105.7 | 104.7, 100.4 | 107.8, 108.7 |
+| Nodes and library, µs per key | 38.1, 41.8 | 42.2, 42.0 | 44.5, 48.0 |
+| `zone_degraded` | 65.0, with 7% errors and 8.6 cores stolen | 98.75 | 99.934 |
+| `zone_loss` | 87.2 | 99.86 | 99.980 |
+
+What remains is 11,600 reads a second that the owner signs and the zone's copy stores. In the loss of a zone the database's misses double, to 4,400 a second, because two zones hold only 1.3 times the table.
+
 | Other way to save the round trip | Why not |
 |---|---|
 | The zone's node asks the owner | The packets are as many. |
@@ -76,6 +88,8 @@ At scale 0.5, a quarter of the remote reads missed in their zone, and they were 
 | Filter updates in the feed | A row that a zone lacks is read there about once a minute, so a filter that is 2 to 4 s old is good enough, and needs no state on the node. |
 
 ## Faults
+
+`scripts/check-independently --zones` at cc692d06 lost, cut off and drained each zone, changed the members and restarted every node. It found no violation in 267,054 answers on the built-in store and 234,773 on PostgreSQL.
 
 Scale 0.02 with the same processes, on 12 idle cores, one run each. The table has the share of reads answered within 10 ms. No answer broke a promise.
 

@@ -85,6 +85,21 @@ class ZoneTest {
   }
 
   @Test
+  void keepsABurstOfReadsInItsZone() {
+    Scenario scenario = startScenario(3);
+    List<Key> keys = IntStream.range(0, KEY_COUNT).mapToObj(id -> Key.of("item:" + id)).toList();
+    readEachKey(scenario, scenario.reader, keys);
+    scenario.runMillis(10_000);
+    List<String> remoteMessages = recordCrossZoneMessages(scenario, CacheMessage.class::isInstance);
+
+    scenario.reader.readKeys(keys, ReadRequirement.DEFAULT, _ -> {});
+    scenario.runMillis(100);
+
+    assertThat(scenario.reader.isIdle()).isTrue();
+    assertThat(remoteMessages).isEmpty();
+  }
+
+  @Test
   void fillsNoValueFromAnOwnerThatHasMissedTheWrite() {
     Scenario scenario = startScenario(3);
     scenario.commitWithoutClient(KEY, "old");
