@@ -62,7 +62,11 @@ public record AnswerDelta(
 
   /** Returns this delta with the proof of {@code answer}, or {@code answer} if it is another. */
   public EncodedAnswer encodeAnswer(Answer answer) {
-    return answer.historyId() == historyId && answer.version() == version
+    byte[] value = answer.value();
+    return answer.historyId() == historyId
+            && answer.version() == version
+            && value != null
+            && computeChecksum(value) == checksum
         ? new AnswerDelta(
             historyId,
             version,

@@ -72,6 +72,20 @@ class AnswerDeltaTest {
   }
 
   @Test
+  void takesProofOnlyFromAnswerWithItsVersionAndValue() {
+    byte[] value = replaceBytes(base.value(), 9, 8, 8);
+    AnswerDelta delta = AnswerDelta.tryCreate(base, new Answer(1, value, 7, 7, 7));
+    var otherVersion = new Answer(1, value, 9, 9, 9);
+    var otherValue = new Answer(1, replaceBytes(value, 9, 8, 8), 7, 9, 9);
+
+    assertThat(delta.encodeAnswer(new Answer(1, value, 7, 7, 9)))
+        .isInstanceOfSatisfying(
+            AnswerDelta.class, encoded -> assertThat(encoded.validThrough()).isEqualTo(9));
+    assertThat(delta.encodeAnswer(otherVersion)).isSameAs(otherVersion);
+    assertThat(delta.encodeAnswer(otherValue)).isSameAs(otherValue);
+  }
+
+  @Test
   void rejectsMalformedEdits() {
     for (int index = 0; index < 1000; index++) {
       var delta = new AnswerDelta(1, 7, 7, 7, 5, drawBytes(random.nextInt(24)), 1);
