@@ -36,6 +36,10 @@ Growth is what separates an overload from a burst, a pause, a slow network or a 
 
 Two further conditions came from failures. On a network that had become slower, the count rose each time the limit expired, and so restored it for good; the latency must now grow too. And clients on hosts with 50% to 70% steal time refused up to 85% of their reads at a low load; a queue that shrinks to a quarter between stalls now does not count. Both have tests with a model of the queue.
 
+The base latency first kept rising during an overload, by 0.24 ms a second, because every median then includes a queue. The tests ended after 9 s. In the model of the queue, from 8 to 38 s into an overload, only 40% to 44% of the capacity was on time. The base now stays fixed meanwhile, which gives 87% to 93%. No real run has measured that.
+
+A path whose latency rises steadily has the same counts and latencies as an overload. In the model, a rise to 300 ms within 0.9 or 2.7 s made the client refuse most reads for one limit, and a rise within 27 s did not. The limit starts from the base latency and rises by a tenth per round trip, so the throughput stays far below half. Raising it at once to the measured latency was not built, because a stall would do the same in a real overload.
+
 Near hits, commits and probes are never shed. A shed read still gets a near entry that passes the freshness rule.
 
 ## Result

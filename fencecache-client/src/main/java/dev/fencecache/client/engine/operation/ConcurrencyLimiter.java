@@ -10,8 +10,8 @@ import java.util.Arrays;
  *
  * <p>There is no limit until a queue has kept growing. A burst, a pause, a slower network and
  * callers with a fixed concurrency all raise the latency too, but their queues stop growing by
- * themselves. Latency can also have causes that no limit removes. So the limit never halves the
- * throughput, and it expires: refusals go on only if the queue then grows again. See
+ * themselves. Latency can also have causes that no limit removes. So the limit rises while the
+ * throughput is below half, and it expires: refusals go on only if the queue then grows again. See
  * journal/load-shedding.md.
  */
 final class ConcurrencyLimiter {
@@ -51,7 +51,8 @@ final class ConcurrencyLimiter {
   private boolean drained;
   private long intervalStartNanos;
 
-  // The lowest median latency. It rises slowly, to follow a change of the network.
+  // The lowest median latency. It rises slowly, to follow a change of the network. It does not rise
+  // during an overload, when every median includes a queue.
   private long baseLatencyNanos = Long.MAX_VALUE / 2;
 
   private int growthStepCount;
@@ -98,8 +99,11 @@ final class ConcurrencyLimiter {
     }
     long elapsedNanos = nowNanos - intervalStartNanos;
     long medianNanos = computeMedianLatency();
-    baseLatencyNanos =
-        Math.min(medianNanos, baseLatencyNanos + elapsedNanos / BASE_LATENCY_AGING_DIVISOR);
+    long agingNanos =
+        limit != NO_LIMIT || hasExpiredRecently(nowNanos)
+            ? 0
+            : elapsedNanos / BASE_LATENCY_AGING_DIVISOR;
+    baseLatencyNanos = Math.min(medianNanos, baseLatencyNanos + agingNanos);
     if (limit == NO_LIMIT) {
       detectOverload(medianNanos - baseLatencyNanos, refusalCount != knownRefusalCount, nowNanos);
     } else {
@@ -120,6 +124,10 @@ final class ConcurrencyLimiter {
     limit = NO_LIMIT;
     expiredAtNanos = nowNanos;
     forgetQueue(nowNanos);
+  }
+
+  private boolean hasExpiredRecently(long nowNanos) {
+    return nowNanos - expiredAtNanos < RELAPSE_NANOS;
   }
 
   private long computeMedianLatency() {
@@ -147,7 +155,7 @@ final class ConcurrencyLimiter {
     grownAtNanos = nowNanos;
     growthStepCount++;
     boolean overloaded =
-        nowNanos - expiredAtNanos < RELAPSE_NANOS
+        hasExpiredRecently(nowNanos)
             ? growthStepCount >= RELAPSE_GROWTH_STEP_COUNT
             : growthStepCount >= OVERLOAD_GROWTH_STEP_COUNT
                 && queueNanos >= OVERLOAD_QUEUE_NANOS

@@ -48,6 +48,17 @@ class ConcurrencyLimiterTest {
     assertThat(limiter.getLimit()).isEqualTo(ConcurrencyLimiter.NO_LIMIT);
   }
 
+  @Test
+  void keepsServingOnTimeAfterMinutesOfOverload() {
+    IntSupplier arrivals = () -> CAPACITY_PER_MILLISECOND * 3 / 2;
+    runMillis(180_000, arrivals);
+    onTimeCount = 0;
+
+    runMillis(10_000, arrivals);
+
+    assertThat(onTimeCount).isGreaterThan(10_000 * CAPACITY_PER_MILLISECOND * 85 / 100);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {100, 5000, 60_000})
   void refusesNoCallerWithAFixedConcurrency(int concurrency) {
@@ -104,6 +115,23 @@ class ConcurrencyLimiterTest {
 
     assertThat(refusalCount).isEqualTo(overloadRefusalCount);
     assertThat(limiter.getLimit()).isEqualTo(ConcurrencyLimiter.NO_LIMIT);
+  }
+
+  /** The correct refusal count is 0. See "Overload" in docs/known-issues.md. */
+  @Test
+  void mistakesASteadilyRisingLatencyForAnOverloadUntilTheLimitExpires() {
+    IntSupplier arrivals = () -> CAPACITY_PER_MILLISECOND / 2;
+    for (int latencyMillis = 1; latencyMillis <= 300; latencyMillis++) {
+      minLatencyNanos = latencyMillis * NANOS_PER_MILLISECOND;
+      runMillis(3, arrivals);
+    }
+    runMillis(3000, arrivals);
+    assertThat(refusalCount).isPositive();
+    refusalCount = 0;
+
+    runMillis(10_000, arrivals);
+
+    assertThat(refusalCount).isZero();
   }
 
   private void runMillis(int millis, IntSupplier arrivals) {
