@@ -56,7 +56,8 @@ def test_hosts_get_only_digests_of_the_admin_credential(cluster: Cluster, tmp_pa
     refusal = cluster.run_command("credential", "add", "read", f"--config={copy / 'fencecache.json'}", check=False)
     assert "holds only a digest" in refusal.stderr
 
-    cluster.run_command("credential", "switch", "admin", config)
+    for _ in range(2):
+        cluster.run_command("credential", "switch", "admin", config)
     cluster.run_command("credential", "revoke", "admin", config)
 
     assert {file.name: file.read_text().strip() for file in host.glob("secrets/admin.*")} == {

@@ -39,6 +39,7 @@ def create_standby_starter(directory: Path) -> Iterator[StandbyStarter]:
         standby.run_program("pg_ctl", "stop", "--mode=immediate", check=False)
 
 
+@pytest.mark.slow
 def test_no_read_fails_while_replay_cancels_statements(
         database: Database, cluster: Cluster, start_standby: StandbyStarter) -> None:
     install_table(database, cluster)

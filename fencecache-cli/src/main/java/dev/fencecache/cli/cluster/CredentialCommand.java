@@ -64,6 +64,10 @@ public final class CredentialCommand {
   void switchValue(@Mixin TargetOptions target) {
     target.changeFiles(
         (deployment, rotation) -> {
+          if (rotation.isSwitched()) {
+            // An interrupted command can have left the hosts' directories outdated.
+            return;
+          }
           CredentialDigest next = rotation.readNextDigest();
           checkNodes(
               deployment, ids -> ids.acceptsValue(target.name, next), "refuse the next value");

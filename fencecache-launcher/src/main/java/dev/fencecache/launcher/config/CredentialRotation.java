@@ -43,6 +43,10 @@ public record CredentialRotation(Secrets secrets, String name) {
     }
   }
 
+  public boolean isSwitched() {
+    return secrets.hasSecret(getPreviousName()) && !secrets.hasSecret(getNextName());
+  }
+
   public CredentialDigest readNextDigest() {
     if (!secrets.hasSecret(getNextName())) {
       throw new IllegalStateException(
