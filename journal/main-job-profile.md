@@ -90,3 +90,22 @@ At second 10 the new clients take their traffic back. What remains there is most
 The misses of a lost owner's rows also remain. Three times the table does not hold a second copy of every row, so a lost or slow zone triples the misses.
 
 With zones, a restarted node copies no row of the slots that it does not own. Copying them would add about 20 s of CPU to that first burst. So a quick rolling restart of all zones loses most rarely read rows.
+
+## Repairs charged to the primary
+
+A PostgreSQL origin serves deletes and repairs from memory, outside the primary's read budget. One quarter run of `all_failures` had that, and one had `hasOutboxCopy` return false, so that the origin sends no deletes and each repaired record is a database read.
+
+| Repairs | On time, % | Refused, % | Visibility p99, ms | Database reads per 1,000 keys | Stolen cores of 32 |
+|---|---|---|---|---|---|
+| With their own budget | 99.38 | 0 | 220 | 74 | 1.3 |
+| Charged | 93.26 | 0.89 | 3,949 | 95 | 3.6 |
+
+The sale's writes are five sixths of the budget, so repairs and the misses of lagging standbys do not both fit.
+
+## A long run
+
+27.5 minutes of the sale's writes at scale 0.02, with a transaction open from minute 7 to 17. The outbox stayed at 2,300 to 5,100 live rows. During the transaction it grew from 7 to 49 MiB and the summaries from 7 to 30, while the table itself grew from 86 to 283. None grew afterwards. The origins' resident memory was still rising by 11 MiB a minute, which is probably uncollected garbage: in a second run the primary origin's live heap was 30, 34 and 35 MiB after 160, 280 and 400 s. No long run was made at scale 0.5.
+
+## The catalog
+
+`catalog_sale.json --scale 0.1 --cache-count 16 --client-count 8` had 91.8% on time in `sale` and 97.3% in `all_failures`, in one run on 20 cores of a busy machine. It used 14 cores while 18 to 30 threads waited, and the generators alone were 13 to 21 ms late at p99.9. So the run shows no violation, and little about speed.
