@@ -97,6 +97,9 @@ def test_lists_and_pages() -> None:
     assert read_both_sources(lambda: read_page(1)) == (6, ["listed8", "listed9", "listed3", "listed4"])
     assert read_both_sources(lambda: read_page(2)) == (6, ["listed5", "listed6"])
     assert read_both_sources(lambda: read_page(3)) == (6, [])
+    assert len(CategoryListing.get(category=category, page="2").items) == 2
+    with pytest.raises(Placement.DoesNotExist):
+        CategoryListing.get(category=category, page="last")
     assert read_both_sources(lambda: SellerProducts.get(seller=seller.pk)) == products[6:3:-1]
     assert read_both_sources(lambda: [each.name for each in Menu.get()]) == ["Chairs", "Lamps"]
 

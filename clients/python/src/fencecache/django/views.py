@@ -162,10 +162,15 @@ class PagedView(BaseView):
     is_list = True
 
     @classmethod
-    def get(cls, page: int = 1, **key_arguments: Any) -> Page:
-        """Returns a page, counted from 1. It raises the model's DoesNotExist beyond `max_pages`."""
-        if not 1 <= page <= cls.max_pages:
-            raise cls.model.DoesNotExist(f"page={page} of {cls.__name__} must be from 1 to max_pages={cls.max_pages}")
+    def get(cls, page: int | str = 1, **key_arguments: Any) -> Page:
+        """Returns a page, counted from 1. Any other `page`, or one beyond `max_pages`, raises DoesNotExist."""
+        if not re.fullmatch("[1-9][0-9]{0,8}", str(page)) or int(page) > cls.max_pages:
+            raise cls.model.DoesNotExist(
+                f"page={page!r} of {cls.__name__} must be from 1 to max_pages={cls.max_pages}")
+        return cls._read_page(int(page), key_arguments)
+
+    @classmethod
+    def _read_page(cls, page: int, key_arguments: dict[str, Any]) -> Page:
         key = cls._parse_key(key_arguments)
         if key is None:
             return Page([], 0)

@@ -45,7 +45,9 @@ class Command(BaseCommand):  # type: ignore[misc]
             try:
                 status = subprocess.run([*command, *options], env=environment, check=False).returncode
             except FileNotFoundError as error:
-                raise CommandError(f"program={program} was not found; add it to PATH, or pass --program") from error
+                raise CommandError(
+                    f"program={program} was not found; add it to PATH, or pass --program before `{action}`"
+                ) from error
         if status != 0:
             raise CommandError(f"`fencecache postgres {action}` exited with status={status}", returncode=status)
 
