@@ -58,13 +58,19 @@ Before that last change, these were runs of `scripts/bench-postgres listings` on
 | A build of a million items | 52 s | 21 to 24 s |
 | Current while writers make about 5,000 and 7,400 edits a second | 54% and 28%, on 6 vCPUs | 100% and 100% |
 
-A probe waits for up to two steps, whose length grows without bound as the rate nears the capacity. That is the remaining delay.
+| With steps, on 10 vCPUs | Scanning each list | Shifting its window |
+|---|---|---|
+| Writers' highest rate, as a share of the reference's; nine alternations | 72% (67-86) | 95% (70-105); on a busier host 87% (69-102) |
+| p99 of `DB.SYNC` at 2,500 edits a second; three runs | 113 ms (69-238) | 50 ms (40-63) |
+| The same at the writers' highest rate | 681 ms (460-858) | 205 ms (186-232), at 7,400 to 8,800 a second |
 
-Writers at their highest rate now get 72% of the reference's rate (67-86%, nine alternations), where three earlier runs had 79-95%. The listing was then behind most of the time, and scanned nothing. We take the loss to be the steps' three cores and their 1.6 KB of WAL per edit, on the writers' machine, but have not shown it: without a cluster, the trigger's extra insert cost about a tenth (301 against 271 µs, five noisy alternations). Pairs of 3 s runs on a busy host ranged from 56% to 121%.
+The columns are separate runs on a noisy host. In rounds, the writers had 79-95%, but the listing was then behind most of the time and did little.
+
+**What stands in the way** is that a probe waits for up to two steps, whose length grows as the rate nears their capacity. A step now has no dominant part: the join, the comparison, the new entries and the pages' records each take 25 to 50 µs an edit. So the delay can go only with a floor of its own for each listing.
 
 The reference for reads per CPU second has a poor plan for small categories, also when each is planned by itself. The count of the largest category alone would limit it to about 13 reads per CPU second.
 
-`listing_sale.json` checks every page, but keeps each product on one page, so that the checker can tell when it is missing. Shifts between pages and changing counts are checked only by `ListingDifferentialIT`.
+`listing_sale.json` checks every page, but keeps each product on one page, so that the checker can tell when it is missing. Shifts between pages and changing counts are checked only by `ListingDifferentialIT` and `ListingWindowIT`. A listing page there has about 100 keys, and was late about four to six times as often as a product page. At half the scale, 99.93% were on time in both phases, in one run.
 
 ## The edit that took 4.2 s to show
 
