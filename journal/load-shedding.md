@@ -55,6 +55,10 @@ The four were fixed together, in 2fb721dc. One run each; the hypervisor took 0.2
 
 About 2 million reads a second stay on time at any higher rate. The callers still wait for a CPU, which the client cannot see, so most of the excess is late and not refused.
 
+[Three alternating runs](../docs/benchmarks.md#on-one-machine) at 594d01f8 confirm that on a quiet machine, where the next phase had 99.9% on time against 41% to 48%. **With 7 to 9 cores of steal time it still collapses:** the callers alone needed 9 cores and waited for 12 more, and 0.02% were on time at 3.6 million.
+
+**The cost.** In that run the clients also refused 15% of requests at 400,000 reads/s, while their compilers took 5 cores; 2121c4d refused none and had more on time, 72% against 65%. On separate machines with 40% to 50% steal time, 1% to 4% of all reads were refused. A higher floor than half of the throughput, or shedding only while the event loop or a node is busy, should help. Neither was tried.
+
 `overload.json` on PostgreSQL at scale 0.03, one run on ten shared vCPUs: `all_paths_throttled` had no error and no violation, with 92% of reads and 90% of writes on time, and `recovery_5` had 99.92% and 100%. The late writes were not diagnosed.
 
 ## A slow primary
