@@ -97,3 +97,39 @@ At 2383799, with 3 cores of load machine per cache node and no batch delay:
 The [current runs](benchmarks-31cc311.md#read-rate-by-cluster-size) have half as many load cores, so that all three sizes could have the same proportions. They are worse at 20 nodes, where one of ten load machines had most of the late reads, and much better at 80.
 
 At 256 nodes and 6,000 reads/s each, a connection has 16 reads a second, and even a 20 ms delay saves only a quarter of the packets. The median rose from 5 to 25 ms at that step. The delay may cost more there than it gains. The next design to try is zones: each holds a copy of every slot, and a client reads from its own, which divides the connections by the copy count.
+
+## 256 nodes against 32
+
+`read_ramp.json` at 16a348de, with 1.5 clients and half of a 3-core load machine per 2-core node, one run each. No answer broke a promise. The table has the median load machine, because a few lost over half of their time to steal.
+
+| Reads/s per node | 2,000 | 4,000 | 6,000 | 8,000 | 13,000 | 20,000 | 34,000 |
+|---|---|---|---|---|---|---|---|
+| 32 nodes: within 50 ms, % | 100.0 | 100.0 | 100.0 | 99.97 | 99.4 | 99.7 | 99.6 |
+| Packets per key at the clients | 2.3 | 1.7 | 1.6 | 1.6 | 1.2 | 0.9 | 0.5 |
+| 256 nodes: within 50 ms, % | 100.0 | 99.8 | 96.6 | 93.4 | 87.2 | 72.0 | 39.6 |
+| Packets per key at the clients | 3.1 | 2.8 | 2.4 | 1.8 | 1.1 | 0.6 | 0.4 |
+| Reads forwarded, % | 0 | 0 | 10 | 40 | 62 | 66 | 53 |
+| Reads refused by their client, % | 0.3 | 0.5 | 1.9 | 2.2 | 5.8 | 13.0 | 34.8 |
+
+At 99% within 50 ms, a node of the large cluster serves at most 12% of the small one's rate, against a target of 90%. Both clusters' machines level off at 19,000 to 21,000 packets a second, and three quarters of their CPU time is the tunnel and the kernel. A connection of the large cluster has an eighth of the reads. Its replies are acknowledged by packets of their own, and only the second hop can fill a packet. That hop brings the packets per key down to the small cluster's, but it is two more queues and batch delays on saturated machines, and the median rises from 12 to 27 ms. The clients' load shedding, since corrected, also refused reads on machines that only stalled, and 2% to 8% in the small cluster.
+
+The design is therefore the limit: the connections grow with the square of the cluster. It was not changed, because the next run shows that a user can avoid it.
+
+| Option | Why not, or why |
+|---|---|
+| UDP | It saves the acknowledgement, a third of the packets, and not a factor of eight. |
+| More zones, each a full copy | Divides the connections by the zone count, and multiplies the memory by it. |
+| **Few large nodes, and one client or gateway per host** | The connections stay dense with no further hop. |
+
+## Growth on few large nodes
+
+`growth.json` at 594d01f8 with its full rates, on 32 cache nodes and 100 load machines of 4 cores with one client each. The table had 10 million of the 30 million rows, because two snapshots of those would not leave the store's disks room for its log. One run, with no violation in 549 million answers and no lost write.
+
+| Phase | Within 10 / 50 ms, % | Within 50 ms at the median and 90% machine | On machines under 5% steal time | Refused, % | Writes within 100 ms, % |
+|---|---|---|---|---|---|
+| `sale` | 90.3 / 99.44 | 100.00, 99.8 | 99.99 | 0.24 | 99.78 |
+| `cache_restart` | 85.8 / 99.28 | 99.95, 98.9 | 99.97 | 0.21 | 99.62 |
+| `all_failures` | 84.6 / 99.55 | 99.92, 98.8 | 99.96 | 0.07 | 99.93 |
+| `recovery` | 85.9 / 99.39 | 99.97, 98.0 | 99.97 | 0 | 99.87 |
+
+The target of 99.9% is missed because of the last machines, which lost about half of their time to steal and were only a quarter busy. A node served 42,000 remote reads a second with 0.55 cores, and its tunnel and kernel took 1.6 more. That is ten times the rate of a node among 256, on twice the cores. The earlier run on 256 nodes had 98.7% in `sale` at a third of this load, with over twice the cores.

@@ -9,7 +9,8 @@ The machines are rented VMs, joined by a software tunnel with a round trip of 2 
 1. Does plain PostgreSQL hold the writes? (35 machines, `--system none`)
 2. Which resource limits the whole job, and which machines are last? (115 machines, with `--system echo` as the floor)
 3. Do reads survive a saturated primary once its stream is kept open, and are 24 larger cache nodes better than 80? (59 machines)
-4. Is the rate per node at 256 nodes within 90% of that at 32? Does `growth.json` hold with few large nodes and clients?
+4. Is the rate per node at 256 nodes within 90% of that at 32? Does `growth.json` hold with few large nodes and clients? (401 and 144 machines; the answers are in [Runs on separate machines](many-machines.md#256-nodes-against-32))
+5. What do the changes since the first measurement gain? (115 machines)
 
 ## How it is counted
 
