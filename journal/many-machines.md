@@ -133,3 +133,22 @@ The design is therefore the limit: the connections grow with the square of the c
 | `recovery` | 85.9 / 99.39 | 99.97, 98.0 | 99.97 | 0 | 99.87 |
 
 The target of 99.9% is missed because of the last machines, which lost about half of their time to steal and were only a quarter busy. A node served 42,000 remote reads a second with 0.55 cores, and its tunnel and kernel took 1.6 more. That is ten times the rate of a node among 256, on twice the cores. The earlier run on 256 nodes had 98.7% in `sale` at a third of this load, with over twice the cores.
+
+## PostgreSQL before schema 5
+
+One run each with `--database postgres` on 117 machines, with a primary and six standbys. Percent of reads within 10 ms / reads within 50 ms / writes within 100 ms:
+
+| Phase | `flash_sale_sql`, scale 0.05, 100 clients (67c3785) | The same at 0.1 (8f8b8fc) | `catalog_sale`, 0.1, 16 clients (d6fd30d) | `flash_sale`, 0.1, 16 clients (8f8b8fc) |
+|---|---|---|---|---|
+| `steady` | 98.0 / 99.88 / 99.9 | 97.9 / 99.99 / 100.0 | 97.0 / 100.00 / 99.2 | 98.6 / 99.87 / 99.8 |
+| `sale` | 98.8 / 99.98 / 100.0 | 95.4 / 98.86 / 39.9 | 96.7 / 100.00 / 98.4 | 99.9 / 100.00 / 100.0 |
+| `hot_keys` | 98.1 / 99.96 / 99.9 | 94.2 / 98.12 / 3.7 | 96.4 / 99.94 / 88.4 | 99.9 / 100.00 / 100.0 |
+| `backlog` | 96.8 / 99.91 / 99.9 | 95.9 / 99.06 / 38.9 | 92.8 / 99.89 / 97.9 | 99.6 / 99.99 / 100.0 |
+| `replica_lag` | 97.0 / 99.99 / 100.0 | 93.3 / 98.47 / 51.5 | 92.8 / 99.70 / 28.8 | 99.5 / 99.98 / 99.9 |
+| `cache_restart` | 96.5 / 99.98 / 100.0 | 96.1 / 99.42 / 6.4 | 92.9 / 99.91 / 86.6 | 99.0 / 99.99 / 100.0 |
+| `primary_crash` |  |  |  | 56.1 / 57.87 / 33.1 |
+| `all_failures` | 97.8 / 100.00 / 100.0 | 92.3 / 96.23 / 5.0 | 92.0 / 98.48 / 21.3 | 98.3 / 100.00 / 99.9 |
+| `recovery` | 96.2 / 99.96 / 100.0 | 95.5 / 98.42 / 5.2 | 89.0 / 99.58 / 94.8 | 99.0 / 99.96 / 100.0 |
+| Visibility p99 in `backlog`, ms | 313 | 408 | 424 | 141 |
+
+The targets at 50 ms are 99.9% in a single failure and 99% in `all_failures`. With plain SQL writers, reads meet them at scale 0.05, though the worst phase has 99.88% of writes on time, so the score does not count. At 0.1 writes queue and reads **miss** them, and at 0.2 PostgreSQL stalls on the locks of hot rows, with 400 writer connections. The catalog **misses** in `backlog`, `replica_lag` and `all_failures`, where 0.55% of reads were refused. In `primary_crash` no standby is promoted, so reads fail until the server returns. [Recovery time](postgres-forks.md) has a short crash and a promotion.

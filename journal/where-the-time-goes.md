@@ -90,3 +90,76 @@ In the first control, six standbys followed the primary directly, with `hot_stan
 The runs with fencecache therefore had `hot_standby_feedback` off, and `vm.nr_hugepages` set for the buffers.
 
 The runner's parser of `ss` took 0.2 cores of every machine in these runs, in one burst a second. A regular expression backtracked on sockets without a process.
+
+### A second control
+
+With those settings and one WAL stream per zone, plain PostgreSQL held scale 1 with 4.4 of 8 cores, 2.1 of them in backends. At least 99.9% of writes were on time, except in `zone_degraded` (89.6%, at a checkpoint) and in `zone_return` (98.0%, while its clients started). The three changes were measured together.
+
+### 24 nodes of 4 cores (c518d426)
+
+With the three fixes above, at scale 1, `steady` had 92.5% and 98.4%, and 97% on the median machine against 85%. The parser's fix is part of that. The primary still saturated, at 23,100 updates a second. Of its running backends, 45% were in the writers' statements and triggers, 18% in the checker's version query, 14% in reads, 12% in `BEGIN` and `COMMIT`, 7% in the cleanup and 2% in rounds.
+
+About 1% of reads failed in `hot_keys`, `backlog` and `zone_loss`, but 48% to 70% while the standbys lagged. The longer takeovers had a cost: both origins answered probes, so each relay moved its stream about once a second. A stream now stays where it advances.
+
+Wrong guess: that `nice` would give the origin more of the machine. Each backend has its own session, and the kernel's autogroups share the processors by session. The whole origin therefore counts as one backend.
+
+## Second measurement (594d01f8 and 7c2ae6bd)
+
+New machines of the first layout, with the origin's autogroup at nice -10. **They had two to three times the steal time**, so compare the failed reads, and compare lateness only with their own echo.
+
+| One second of the sale | Limit | Measured | Ratio |
+|---|---|---|---|
+| Time of the primary's machine, without its steal time | 0.55 s, from the second control | 0.92 s: saturated, at 23,100 of 24,300 updates | 1.7 |
+| Reads later than 10 ms, with half of the writes, in `backlog` | 19%: the echo's 48%, for 40% remote keys | 21% | 1.1 |
+| Reads later than 50 ms | 6.2% | 5.6% | 0.9 |
+
+The echo ran some minutes later, when its load machines had 27% steal time against 16%, so the last two ratios are rough.
+
+At scale 1 (594d01f8) the primary is still saturated and writes time out, but the reads no longer collapse:
+
+| Phase | Reads within 10 / 50 ms, % | Failed, % | Median and p99, ms | On time at the median, 90% and last machine, % | Their lateness p99, ms | Writes within 100 ms, % | Visibility p99, ms |
+|---|---|---|---|---|---|---|---|
+| `steady` | 74.4 / 90.10 | 3.8 | 1.7, 158 | 79, 48, 45 | 9.5, 86, 138 | 62.6 | 230 |
+| `sale` | 64.9 / 81.01 | 6.9 | 2.8, 684 | 69, 48, 42 | 11, 70, 153 | 0.7 | 2,359 |
+| `hot_keys` | 52.2 / 62.04 | 32.1 | 1.5, 1,303 | 54, 43, 41 | 14, 51, 72 | 0.4 | 416 |
+| `backlog` | 71.3 / 90.24 | 0.9 | 2.3, 173 | 68, 54, 48 | 14, 47, 89 | 5.4 | 532 |
+| `replica_lag` | 64.7 / 81.94 | 2.3 | 3.5, 705 | 61, 45, 42 | 10, 31, 74 | 4.5 | 1,057 |
+| `cache_restart` | 63.8 / 80.63 | 4.0 | 3.4, 782 | 69, 50, 47 | 7.0, 33, 45 | 0.0 | 995 |
+| `all_failures` | 65.2 / 82.06 | 3.9 | 3.3, 856 | 66, 54, 51 | 6.7, 26, 87 | 0.0 | 1,253 |
+| `zone_degraded` | 62.9 / 79.31 | 6.3 | 3.7, 881 | 69, 46, 42 | 5.3, 27, 62 | 0.0 | 1,671 |
+| `zone_loss` | 61.2 / 80.60 | 5.7 | 4.4, 893 | 61, 46, 43 | 9.0, 29, 134 | 0.0 | 1,491 |
+| `zone_return` | 63.5 / 79.45 | 8.7 | 2.9, 1,016 | 67, 42, 23 | 9.5, 672, 938 | 0.0 | 1,384 |
+| `recovery` | 78.1 / 93.93 | 1.6 | 1.3, 125 | 82, 61, 53 | 4.9, 36, 87 | 0.0 | 301 |
+
+With half of the rows and writes (7c2ae6bd), and a real partition of the lost zone:
+
+| Phase | Reads within 10 / 50 ms, % | Failed, % | Median and p99, ms | On time at the median, 90% and last machine, % | Their lateness p99, ms | Writes within 100 ms, % | Visibility p99, ms |
+|---|---|---|---|---|---|---|---|
+| `steady` | 79.4 / 96.16 | 0.9 | 1.2, 80 | 81, 57, 52 | 4.5, 37, 52 | 97.8 | 199 |
+| `sale` | 81.2 / 95.61 | 0.5 | 1.4, 109 | 90, 55, 46 | 4.0, 20, 65 | 97.4 | 256 |
+| `hot_keys` | 87.9 / 97.53 | 0.1 | 0.6, 90 | 92, 66, 59 | 4.8, 39, 120 | 96.8 | 242 |
+| `backlog` | 78.9 / 94.44 | 0.7 | 1.4, 138 | 82, 55, 48 | 6.2, 49, 264 | 95.8 | 356 |
+| `replica_lag` | 82.2 / 95.91 | 0.1 | 1.2, 111 | 90, 57, 56 | 3.9, 34, 59 | 90.1 | 168 |
+| `cache_restart` | 79.1 / 94.27 | 0.1 | 1.3, 173 | 85, 55, 49 | 4.8, 36, 124 | 87.8 | 210 |
+| `all_failures` | 78.0 / 93.07 | 0.8 | 1.4, 157 | 84, 54, 43 | 5.7, 35, 136 | 94.3 | 230 |
+| `zone_degraded` | 78.8 / 94.11 | 0.7 | 1.2, 151 | 88, 54, 46 | 3.9, 28, 128 | 96.9 | 222 |
+| `zone_loss` | 79.8 / 95.91 | 1.3 | 1.1, 87 | 86, 61, 43 | 4.5, 20, 121 | 97.1 | 184 |
+| `zone_return` | 74.1 / 89.46 | 5.2 | 1.5, 420 | 80, 44, 27 | 8.5, 403, 946 | 91.8 | 778 |
+| `recovery` | 82.8 / 95.43 | 1.7 | 0.9, 93 | 91, 59, 50 | 2.9, 27, 532 | 96.5 | 182 |
+
+| Role, in `backlog` | Computing | Sending | The runner | Disk wait | Steal | Idle | Run queue |
+|---|---|---|---|---|---|---|---|
+| Primary, scale 1 | 66 | 11 | 2 | 0 | 13 | 8 | 9.5 |
+| Primary, half of the writes | 46 | 17 | 1 | 1 | 2 | 33 | 1.1 |
+| Standbys, the same run | 30 | 14 | 2 | 1 | 13 | 40 | 0.7 |
+| Relays | 9 | 20 | 3 | 0 | 33 | 35 | 1.7 |
+| Cache nodes | 12 | 25 | 2 | 0 | 22 | 38 | 1.7 |
+| Load machines | 29 | 23 | 2 | 0 | 16 | 30 | 2.3 |
+
+The last machines again had the most steal time, 36% to 44%, with a correlation of -0.94. Those under 5% had 90% to 96% on time in every phase. Neither run had a violation, in 112 and 119 million answers.
+
+## What stands in the way
+
+- **The primary's processors.** Its backends need 2.3 times those of plain PostgreSQL and still fall short, and the runner's version query is about a fifth of them. At scale 1, 107 writers waited for `WALWrite`, 55 for `BufferContent` and 48 for a row. The runner's 25 audits also read the whole outbox from its origin, which no user does.
+- **The machines.** Their echo misses both read targets, so only more local hits or fewer packets would help. The cache nodes spend twice as long sending as computing.
+- **Load shedding on stalled clients.** With half of the writes, nearly every failed read was refused by its own client, while the origins refused almost none. Such reads were only late in the first measurement. The 32% in `hot_keys` at scale 1 were not refused by an origin either, and are not explained; the standbys were 500 MB behind then.
