@@ -366,7 +366,7 @@ The `workload.json` of `./fencecache workload random-faults --first-seed 8000 --
 | primary group | 2,731 | 2,473 | 2,675 | 2,998 | 3,334 | 2,614 |
 | primary group, disk | 239 | 239 | 257 | 273 | 283 | 266 |
 
-Disk use ended at 193 MiB. [Operations](../docs/operations.md#memory-and-disk) gives its bound.
+Disk use ended at 193 MiB. [Operations](../docs/store.md#memory-and-disk) gives its bound.
 
 ## PostgreSQL
 

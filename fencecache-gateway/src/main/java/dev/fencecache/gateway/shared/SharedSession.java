@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Makes the sessions of a cluster's gateways one session. No gateway replies with a state until it
  * is settled: each other gateway has raised its floor to it, or lacks a lease and therefore probes
  * before it reads. A gateway that is no member waits until the state is 5 s old instead.
- * docs/correctness.md has the proof. Confined to the event loop, except {@link
+ * docs/correctness-calls.md has the proof. Confined to the event loop, except {@link
  * #findLeasedPublisher}.
  */
 public final class SharedSession implements ConnectionHandler {
