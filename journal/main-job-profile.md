@@ -109,3 +109,18 @@ The sale's writes are five sixths of the budget, so repairs and the misses of la
 ## The catalog
 
 `catalog_sale.json --scale 0.1 --cache-count 16 --client-count 8` had 91.8% on time in `sale` and 97.3% in `all_failures`, in one run on 20 cores of a busy machine. It used 14 cores while 18 to 30 threads waited, and the generators alone were 13 to 21 ms late at p99.9. So the run shows no violation, and little about speed.
+
+## All changes together
+
+51184ef9 and fe91e712 ran alternately at scale 0.5, each with its own runner. A star marks a run with over 500 s of steal time. Percent of reads on time:
+
+| Phase | 51184ef9 | fe91e712 |
+|---|---|---|
+| `sale` | 57.7\*, 99.70, 99.78 | 86.5\*, 96.2\*, 98.83 |
+| `cache_restart` | 82.0\*, 99.32, 99.46 | 51.7\*, 91.6\*, 98.95 |
+| `all_failures` | 97.8\*, 99.78, 99.84 | 56.7\*, 78.4\*, 99.18 |
+| `zone_degraded` | 82.1\*, 99.91, 99.95 | 82.4\*, 82.8\*, 99.63 |
+| `zone_loss` | 80.6\*, 99.98, 99.98 | 93.2\*, 93.8\*, 99.90 |
+| `zone_return` | 64.0\*, 97.76, 96.51 | 77.3\*, 85.5\*, 89.77 |
+
+The quiet sale took 21.5 to 22.5 cores, against 25.1. That includes the changes to the runner. **One thing got worse:** with steal time, 13.8% of the sale's reads failed, against at most 2.4% in any earlier phase. Load shedding is the suspect, and was not confirmed.
