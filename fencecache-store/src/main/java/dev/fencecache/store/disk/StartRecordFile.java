@@ -9,7 +9,11 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
-/** Stores a member's {@link StartRecord} beside its log, as one frame of {@link FrameWriter}. */
+/**
+ * Stores a member's {@link StartRecord} beside its log, as one frame of {@link FrameWriter}.
+ *
+ * <pre>(idLength:int16 memberId startCount:int16 startId:int64*)*</pre>
+ */
 public final class StartRecordFile {
   static final String FILE_NAME = "starts";
 

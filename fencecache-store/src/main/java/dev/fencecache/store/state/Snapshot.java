@@ -15,6 +15,16 @@ import org.jspecify.annotations.Nullable;
  * <p>The first block is a {@link SnapshotHeader}. Each other block is a sequence of {@code
  * type:int8 length:int32 record}, and the last record has the type {@link #END}.
  *
+ * <pre>
+ * ROW           = a {@link Row}
+ * OUTBOX_RECORD = position:int64 slotSequence:int64 previousDistance:int32 isDelete:int8 key
+ * END           = empty
+ * other types   = outcome:int64 requestId:16 sha256OfWrites:32
+ * </pre>
+ *
+ * <p>Integers are big-endian. An outcome is a commit's position or a {@link FinalRefusal}. A {@link
+ * #CHOSEN_REQUEST} has an id that an application chose under format 2 or 3.
+ *
  * <p>Confined to the thread of the state.
  */
 public final class Snapshot implements AutoCloseable {

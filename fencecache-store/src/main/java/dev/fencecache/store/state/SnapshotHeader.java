@@ -12,6 +12,19 @@ import java.util.ArrayList;
  * The first block of a snapshot: the state's scalar fields, the write count of each slot and, from
  * format 2 on, the reserved position and the forks of the lineage.
  *
+ * <pre>
+ * header   = formatVersion:int8 historyId position collectedThrough truncatedThrough
+ *            slotCount[4096] reservedPosition requests permits (ancestorId fork)*
+ * requests = fieldCount elapsedMillis forgottenThrough
+ *            rangeCount (firstSecond lastSecond)*       (the times in dropped ids)
+ *            (periodCount (endMillis endIndex)*)[2]     (the ages of generated and chosen ids)
+ *            (writerId epoch position)*
+ * permits  = fieldCount lastDrawnNumber retentionFloor
+ *            periodCount (endMillis endIndex)* tombstoneFloor[4096]
+ * </pre>
+ *
+ * <p>Every field but the first is an int64.
+ *
  * @param requestFields those of {@link RequestDeduplicator}. Without any, the header has format 2,
  *     so the release that wrote a state's files can open them until the upgrade has succeeded
  * @param permitFields those of {@link PermitLedger}, from format 4 on
