@@ -1,6 +1,6 @@
 package dev.fencecache.workload.format;
 
-/** What a stream of a catalog reads or writes. docs/workloads.md defines each. */
+/** What a stream of a catalog reads or writes. docs/workload-format.md defines each. */
 public enum CatalogPart {
   PAGE,
   VARIANT,

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A workload file as it is written. Each record checks its own fields; {@link WorkloadParser}
- * checks the constraints between records. docs/workloads.md defines the fields.
+ * checks the constraints between records. docs/workload-format.md defines the fields.
  */
 record WorkloadFile(
     @Required String name,
