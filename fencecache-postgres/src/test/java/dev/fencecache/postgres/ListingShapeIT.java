@@ -3,6 +3,7 @@ package dev.fencecache.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -104,6 +105,34 @@ class ListingShapeIT extends ListingFixture {
     runSql("DELETE FROM node WHERE id = 3");
     assertThat(readProductIds(origin, "tree:2")).isEmpty();
     assertThat(readProductIds(origin, "tree:7")).containsExactly(1, 2);
+  }
+
+  @Test
+  void choosesAnotherJoinedRowWhenItsAggregateChangesWithoutWrite() throws SQLException {
+    runSql(
+        """
+        CREATE TABLE sale (sku text, price numeric, starts_at timestamptz); CREATE INDEX ON sale (sku);
+        INSERT INTO sale VALUES ('L-1', 20, '2020-01-01Z'), ('L-2', 30, '2020-01-01Z')
+        """);
+    TestOrigin origin =
+        startListings(
+            """
+            "deals": {
+              "table": "product", "list": true, "key": [], "page_size": 2, "distinct": true, "columns": ["variant.sku"],
+              "join": {"variant": {"table": "variant", "on": ["product_id"]}},
+              "aggregate": {"sales": {"table": "sale", "on": {"sku": "variant.sku"}, "min": ["price"],
+                                      "where": {"starts_at": {"<=": "now"}}}},
+              "order_by": ["sales.min_price"]}
+            """,
+            /* isBehind= */ false);
+
+    runSql("INSERT INTO sale VALUES ('L-2', 10, now() + interval '0.5 s')");
+    assertThat(readFresh(origin, "deals:count")).isEqualTo("1");
+    runSql("SELECT pg_sleep_until(max(starts_at)) FROM sale");
+
+    assertThat(readFresh(origin, "deals:1"))
+        .isEqualTo(
+            "{\"total_count\":1,\"items\":[{\"sku\":\"L-2\",\"sales\":{\"min_price\":10}}]}");
   }
 
   private TestOrigin startListings(String views, boolean isBehind) throws SQLException {

@@ -106,14 +106,14 @@ final class ListingQueries {
             join.ancestors().createDescendantQuery(join.table(), join.key()));
   }
 
-  /** Returns the columns of an entry. One that only the clock excludes has no key. */
+  /** Returns the columns of an entry. One that is in no list at this time has no key. */
   String createEntryFields() {
     var fields =
         new ArrayList<>(
             List.of(
                 "w.primary_key",
-                "CASE WHEN %s THEN k.key END"
-                    .formatted(Filter.createCondition(streamFilters(/* dependsOnClock= */ true))),
+                "CASE WHEN %s AND %s THEN k.key END"
+                    .formatted(createClockTest(), createFirstTest()),
                 KEY_HASH,
                 "i.item",
                 "substr(sha256(i.item), 1, 16)",
@@ -136,17 +136,28 @@ final class ListingQueries {
   }
 
   /**
-   * Returns the SQL that {@code distinct} keeps an entry. One without a key holds a future change.
+   * Returns the SQL that an entry is stored. One without a key holds the time of a future change. A
+   * row that {@code distinct} leaves out can become the first when the clock changes its aggregate.
    */
   String createDistinctTest() {
+    return listing.distinct() == null || view.aggregates().stream().anyMatch(Aggregate::usesClock)
+        ? "true"
+        : "NOT %s OR %s".formatted(createClockTest(), createFirstTest());
+  }
+
+  private String createClockTest() {
+    return "(%s) IS TRUE"
+        .formatted(Filter.createCondition(streamFilters(/* dependsOnClock= */ true)));
+  }
+
+  /** Returns the SQL that {@code distinct} chooses the row, provided that the clock admits it. */
+  private String createFirstTest() {
     Distinct distinct = listing.distinct();
-    if (distinct == null) {
-      return "true";
-    }
-    String isListed =
-        "(%s) IS TRUE".formatted(Filter.createCondition(streamFilters(/* dependsOnClock= */ true)));
-    return "NOT %1$s OR row_number() OVER (PARTITION BY k.key, %1$s, %2$s ORDER BY %3$s) = 1"
-        .formatted(isListed, createDistinctColumns(distinct), createDistinctOrder(distinct));
+    return distinct == null
+        ? "true"
+        : "row_number() OVER (PARTITION BY k.key, %s, %s ORDER BY %s) = 1"
+            .formatted(
+                createClockTest(), createDistinctColumns(distinct), createDistinctOrder(distinct));
   }
 
   private String createDistinctColumns(Distinct distinct) {
