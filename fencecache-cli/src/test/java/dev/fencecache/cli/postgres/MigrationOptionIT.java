@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,53 @@ class MigrationOptionIT extends DatabaseFixture {
       server.runSql("UPDATE product SET handle = 'desk'");
       assertSlug(client, "desk");
     }
+  }
+
+  @Test
+  void changesNothingIfMigrationEndsItsTransaction() {
+    server.runSql("CREATE TABLE product (id integer PRIMARY KEY, slug text, title text)");
+    String view = CARD_VIEW.formatted("slug");
+
+    for (String template : List.of("BEGIN; %s; COMMIT;", "ROLLBACK; %s", "%s; END")) {
+      String migration = template.formatted("ALTER TABLE product DROP title");
+      CommandResult result = install(view, migration, "--dry-run");
+
+      server.runSql("SELECT title FROM product");
+      result.assertError(ExitCodes.USAGE, "must not contain BEGIN, COMMIT or ROLLBACK");
+    }
+  }
+
+  @Test
+  void refusesMigrationThatBreaksViewWithoutLockingItsTable() {
+    server.runSql(
+        """
+        CREATE TYPE status AS ENUM ('live');
+        CREATE TABLE product (id integer PRIMARY KEY, slug text, status status)
+        """);
+    install("\"live\": {\"table\": \"product\", \"where\": {\"status\": \"live\"}}", "")
+        .assertSuccess();
+
+    install(CARD_VIEW.formatted("slug"), "ALTER TYPE status RENAME VALUE 'live' TO 'public'")
+        .assertError(ExitCodes.USAGE, "view=live");
+
+    server.runSql("SELECT 'live'::status");
+  }
+
+  @Test
+  void runsDeferredTriggersOfMigrationWithItsSearchPath() {
+    server.runSql(
+        """
+        CREATE TABLE product (id integer PRIMARY KEY, slug text); CREATE TABLE audit (id integer NOT NULL);
+        CREATE FUNCTION audit_product() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN INSERT INTO audit VALUES (NEW.id); RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON product INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION audit_product()
+        """);
+
+    install(CARD_VIEW.formatted("slug"), "INSERT INTO product VALUES (1, $$a$$) -- No semicolon.")
+        .assertSuccess();
+
+    server.runSql("SELECT 1 / count(*) FROM audit");
   }
 
   private static void assertSlug(FenceCacheClient client, String slug) {

@@ -180,7 +180,7 @@ public final class Installer {
     }
     if (OuterTransaction.isOpen(connection)) {
       // A migration must not break what it does not redefine.
-      for (Definition altered : Migration.selectAltered(connection, catalog.getUserDefinitions())) {
+      for (Definition altered : Migration.selectAltered(connection, catalog)) {
         if (requested.stream().noneMatch(other -> isReplacedBy(altered, other))) {
           requested.add(DefinitionCheck.inspectAgain(connection, altered));
         }

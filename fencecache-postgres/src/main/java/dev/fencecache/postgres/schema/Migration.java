@@ -7,12 +7,17 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 
 /** A user's SQL that commits together with an installation, so that no view is ever broken. */
 public final class Migration {
   private static final String BEGIN_SQL =
       "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = '2s';\n";
-  private static final String ID_QUERY = "SELECT pg_catalog.pg_current_xact_id()::text AS id";
+
+  /** The source of the error for a transaction command, whose SQLSTATE others share. */
+  private static final String EXECUTE_ROUTINE = "exec_stmt_dynexecute";
+
   private static final String ALTERED_TABLES_QUERY =
       """
       SELECT ARRAY(SELECT name FROM unnest(?::text[]) name
@@ -20,6 +25,8 @@ public final class Migration {
                             SELECT relation FROM pg_locks
                              WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock')) AS names
       """;
+  private static final String ALTERED_PREFIXES_QUERY =
+      "SELECT ARRAY(SELECT fencecache.list_unrecorded_prefixes()) AS prefixes";
 
   private Migration() {}
 
@@ -37,26 +44,35 @@ public final class Migration {
         break;
       }
     }
-    String transactionId = Sql.queryRow(connection, BEGIN_SQL + ID_QUERY).getString("id");
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
-      statement.execute(statements);
-    }
-    if (!transactionId.equals(Sql.queryRow(connection, ID_QUERY).getString("id"))) {
+      statement.execute(formatPrelude(statements));
+    } catch (PSQLException e) {
+      ServerErrorMessage message = e.getServerErrorMessage();
+      if (message == null || !EXECUTE_ROUTINE.equals(message.getRoutine())) {
+        throw e;
+      }
       throw new IllegalArgumentException(
-          "the migration must not end its transaction; it has run, so now run install without --migration");
+          "the migration must not contain BEGIN, COMMIT or ROLLBACK, and has changed nothing: "
+              + Sql.describeFailure(e),
+          e);
     }
     return OuterTransaction.runTask(connection, planner);
   }
 
-  /** Returns the SQL that precedes the planned script when another program runs both. */
+  /**
+   * Returns the SQL that precedes the planned script. {@code EXECUTE} refuses the commands that
+   * would end the transaction. Deferred triggers run before the script changes {@code search_path}.
+   */
   public static String formatPrelude(String statements) {
-    return BEGIN_SQL + statements + "\n;\n";
+    String block = "BEGIN EXECUTE " + Scripts.quoteBody("\n" + statements + "\n") + "; END";
+    return BEGIN_SQL + "DO " + Scripts.quoteBody(block) + ";\nSET CONSTRAINTS ALL IMMEDIATE;\n";
   }
 
-  /** Returns those of {@code definitions} whose tables this transaction has altered. */
-  static List<Definition> selectAltered(Connection connection, List<Definition> definitions)
+  /** Returns the definitions whose tables or types this transaction has altered. */
+  static List<Definition> selectAltered(Connection connection, TableCatalog catalog)
       throws SQLException {
+    List<Definition> definitions = catalog.getUserDefinitions();
     String[] tableNames =
         definitions.stream()
             .flatMap(definition -> definition.listTableNames().stream())
@@ -66,8 +82,18 @@ public final class Migration {
         Sql.queryInTransaction(connection, ALTERED_TABLES_QUERY, (Object) tableNames)
             .getFirst()
             .getStrings("names");
+    // A renamed enum label locks no table. An older schema lacks the function.
+    List<String> alteredPrefixes =
+        catalog.isOutdated()
+            ? definitions.stream().map(Definition::keyPrefix).toList()
+            : Sql.queryInTransaction(connection, ALTERED_PREFIXES_QUERY)
+                .getFirst()
+                .getStrings("prefixes");
     return definitions.stream()
-        .filter(definition -> definition.listTableNames().stream().anyMatch(alteredNames::contains))
+        .filter(
+            definition ->
+                alteredPrefixes.contains(definition.keyPrefix())
+                    || definition.listTableNames().stream().anyMatch(alteredNames::contains))
         .toList();
   }
 
