@@ -116,7 +116,9 @@ final class GeneratorProcess implements ManagedProcess {
     launchProcess(true);
     for (Handover handover : handovers) {
       if (handover.lostIndexes().contains(clientIndex) && handover.containsTime(readMicros())) {
-        // The substitutes stop then, so a client that starts later is scored as late.
+        // The substitutes stop then, so a client that starts later is scored as late. The outage
+        // ends here, or the run would not wait for a client that is still starting at its end.
+        endOutage(handover.endMicros());
         GeneratorProtocol.writeLine(
             input, GeneratorProtocol.RESUME, Long.toString(handover.endMicros()));
       } else if (handover.endMicros() > readMicros()) {
@@ -176,6 +178,13 @@ final class GeneratorProcess implements ManagedProcess {
         input, GeneratorProtocol.HANDOVER, GeneratorProtocol.formatJson(handover));
   }
 
+  private synchronized void endOutage(long endMicros) {
+    if (killedMicros != NO_OUTAGE) {
+      outages.add(new ClientOutage(clientIndex, killedMicros, endMicros));
+      killedMicros = NO_OUTAGE;
+    }
+  }
+
   private synchronized long readMicros() {
     return Objects.requireNonNull(clock).readMicros();
   }
@@ -224,12 +233,7 @@ final class GeneratorProcess implements ManagedProcess {
     }
     switch (keyword) {
       case GeneratorProtocol.READY -> ready.complete(true);
-      case GeneratorProtocol.START -> {
-        if (killedMicros != NO_OUTAGE) {
-          outages.add(new ClientOutage(clientIndex, killedMicros, Long.parseLong(argument)));
-          killedMicros = NO_OUTAGE;
-        }
-      }
+      case GeneratorProtocol.START -> endOutage(Long.parseLong(argument));
       case GeneratorProtocol.SAMPLE ->
           sampleRequest.complete(Optional.of(GeneratorProtocol.parseJson(argument, Sample.class)));
       case GeneratorProtocol.FINISHED -> finished = true;
