@@ -22,7 +22,7 @@ class RunCommandIT {
 
   @Test
   void keepsEveryPromiseThroughEveryFaultType() throws IOException {
-    assertThat(runWorkload().assertSuccess()).contains("PASSED");
+    assertThat(runWorkload().assertSuccess()).contains("Every promise held");
 
     JsonNode report = readReport();
     assertThat(report.required("violation_count").asLong()).isZero();

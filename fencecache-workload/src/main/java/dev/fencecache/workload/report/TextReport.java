@@ -1,5 +1,6 @@
 package dev.fencecache.workload.report;
 
+import dev.fencecache.workload.check.Promise;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -43,8 +44,8 @@ public final class TextReport {
   public static void printReport(RunReport report, Path outputDirectory, PrintWriter output) {
     printTable(createTable(report), output);
     listDetails(report).forEach(output::println);
-    output.println(formatScore(report));
     output.println(formatCheckResult(report));
+    output.println(formatScore(report));
     output.println("Report: " + outputDirectory.resolve(RunReport.HTML_FILE_NAME));
     output.flush();
   }
@@ -96,7 +97,16 @@ public final class TextReport {
   }
 
   static String formatCheckResult(RunReport report) {
-    return (report.isPassed() ? "PASSED: " : "FAILED: ") + report.verdict().formatSummary();
+    String summary = report.verdict().formatSummary();
+    if (!report.isPassed()) {
+      return "FAILED: " + summary;
+    }
+    return String.format(
+        Locale.ROOT,
+        "Every promise held: %s The stalest answer was %.1f s old, and the bound is %.0f s.",
+        summary,
+        report.phases().stream().mapToDouble(PhaseReport::maxStalenessMs).max().orElse(0) / 1e3,
+        Promise.MAX_STALENESS_MICROS / 1e6);
   }
 
   static String formatScore(RunReport report) {
@@ -111,9 +121,9 @@ public final class TextReport {
             : "the run failed";
     return String.format(
         Locale.ROOT,
-        "Score (reads on time in the worst phase): %.3f%%%s.",
+        "Speed: %.3f%% of reads were on time in the worst phase.%s",
         toPercent(report.score()),
-        report.scoreCounts() ? "" : ", which does not count because " + reason);
+        report.scoreCounts() ? "" : " Do not compare this score with others: " + reason + ".");
   }
 
   static List<String> listDetails(RunReport report) {

@@ -7,7 +7,10 @@ import dev.fencecache.workload.system.ClientInterface;
 import dev.fencecache.workload.system.SystemKind;
 import java.util.Map;
 
-/** A one-minute flash sale through the four failures, alone and together. */
+/**
+ * A one-minute flash sale through the four failures, alone and together. In its backlog one client
+ * writes and cannot reach the cache nodes, so only the bound limits the other client's staleness.
+ */
 public final class DemoWorkload {
   private static final int LARGE_MACHINE_PROCESSOR_COUNT = 8;
 
@@ -17,7 +20,7 @@ public final class DemoWorkload {
   public static RunOptions createOptions(int processorCount) {
     double scale = Math.clamp(processorCount, 3, 12) / 800.0;
     boolean large = processorCount >= LARGE_MACHINE_PROCESSOR_COUNT;
-    var overrides = new Overrides(scale, null, null, large ? 8 : 4, large ? 2 : 1, null);
+    var overrides = new Overrides(scale, null, null, large ? 8 : 4, null, null);
     return new RunOptions(
         Templates.readTemplate("demo.json"),
         overrides,
