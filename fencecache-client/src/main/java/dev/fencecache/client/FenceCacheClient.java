@@ -7,6 +7,7 @@ import dev.fencecache.client.engine.operation.ResultCallback;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.InvalidTokenException;
+import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.client.exception.RequestRejectedException;
 import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.client.internal.ClientInternals;
@@ -278,6 +279,19 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
      */
     public Builder minHedgeDelay(Duration minHedgeDelay) {
       settings = settings.withMinHedgeDelay(minHedgeDelay);
+      return this;
+    }
+
+    /**
+     * Sets how many keys may be read from other processes at a time, 65,536 by default. A read that
+     * would exceed {@code maxCount} fails at once with {@link OverloadedException}, unless it is
+     * the only one. In an overload, an accepted read takes about {@code maxCount} divided by the
+     * keys that the client can fetch per second, so a low value prefers refusals to late answers.
+     */
+    public Builder maxPendingReadCount(int maxCount) {
+      settings =
+          settings.withLimits(
+              maxCount, settings.maxPendingCommitBytes(), settings.maxSessionKeyCount());
       return this;
     }
 

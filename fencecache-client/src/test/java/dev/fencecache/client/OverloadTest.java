@@ -1,6 +1,7 @@
 package dev.fencecache.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.core.cluster.Role;
@@ -9,6 +10,7 @@ import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.OriginMessage;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -21,10 +23,12 @@ class OverloadTest {
   private int sentCount;
   private int onTimeCount;
   private int promptRefusalCount;
+  private int answerCount;
 
   @Test
   void servesMostOfTheNodesCapacityOnTimeAndRefusesTheRestAtOnce() {
-    FenceCacheClient client = cluster.startClient();
+    FenceCacheClient client =
+        cluster.startClient(FenceCacheClient.builder().nearCacheBytes(0).maxPendingReadCount(50));
     sendReads(client, 2, 1000);
     int capacityPerMillisecond = 2 * cluster.listNodes(Role.CACHE).size();
     cluster.listNodes(Role.CACHE).forEach(node -> limitRate(node, Duration.ofNanos(500_000)));
@@ -40,12 +44,70 @@ class OverloadTest {
   }
 
   @Test
+  void acceptsABatchAboveMaxPendingReadCountOnlyIfNoOtherReadIsPending() {
+    FenceCacheClient client =
+        cluster.startClient(FenceCacheClient.builder().nearCacheBytes(0).maxPendingReadCount(2));
+
+    var first = client.getAllAsync(List.of("a", "b", "c"));
+    var second = client.getAsync("d");
+
+    assertThat(cluster.awaitResult(first)).allMatch(result -> result.getError() == null);
+    assertThat(cluster.awaitFailure(second)).hasMessageContaining("max_pending_read_count=2");
+  }
+
+  /** An expected failure. See "Overload" in docs/known-issues.md. */
+  @Test
+  void answersMostOfTheNodesCapacityWithTheDefaultMaxPendingReadCount() {
+    FenceCacheClient client = cluster.startClient();
+    sendReads(client, 2, 1000);
+    int capacityPerMillisecond = 2 * cluster.listNodes(Role.CACHE).size();
+    cluster.listNodes(Role.CACHE).forEach(node -> limitRate(node, Duration.ofNanos(500_000)));
+    refuseOriginReads();
+    sendReads(client, capacityPerMillisecond * 3 / 2, 2000);
+    answerCount = 0;
+
+    sendReads(client, capacityPerMillisecond * 3 / 2, 2000);
+
+    assertThatThrownBy(
+            () -> assertThat(answerCount).isGreaterThan(2000 * capacityPerMillisecond * 7 / 10))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void answersEveryReadWhileLatencyRisesSteadily() {
+    FenceCacheClient client = cluster.startClient();
+    sendReads(client, 2, 1000);
+
+    for (int latencyMillis = 1; latencyMillis <= 300; latencyMillis++) {
+      Duration latency = Duration.ofMillis(latencyMillis);
+      cluster.listNodes(Role.CACHE).forEach(node -> node.replyDelay = latency);
+      sendReads(client, 10, 3);
+    }
+    sendReads(client, 10, 1000);
+
+    cluster.advanceMillis(3000);
+    assertThat(answerCount).isEqualTo(sentCount);
+  }
+
+  /** A JVM that is compiling, or a host with steal time, has less capacity for a while. */
+  @Test
+  void answersEveryReadOfAQueueThatGrowsForASecondAndThenDrains() {
+    FenceCacheClient client = cluster.startClient();
+    sendReads(client, 2, 1000);
+
+    cluster.listNodes(Role.CACHE).forEach(node -> limitRate(node, Duration.ofNanos(500_000)));
+    sendReads(client, 3 * cluster.listNodes(Role.CACHE).size(), 1000);
+    cluster.listNodes(Role.CACHE).forEach(node -> limitRate(node, Duration.ofNanos(100_000)));
+    sendReads(client, 3 * cluster.listNodes(Role.CACHE).size(), 1000);
+
+    cluster.advanceMillis(3000);
+    assertThat(answerCount).isEqualTo(sentCount);
+  }
+
+  @Test
   void sendsFewReadsToAPrimaryThatRefusesSlowly() {
     FenceCacheClient client = cluster.startClient();
-    var overload = new RequestError(ErrorCode.OVERLOADED, "at capacity", 25, null, null);
-    cluster
-        .listNodes(Role.REPLICA, Role.PRIMARY_GROUP)
-        .forEach(origin -> origin.refuseRequests(OriginMessage.ReadRequest.class, overload));
+    refuseOriginReads();
     FakeNode primary = cluster.getNode(cluster.primaryId);
     primary.replyDelay = Duration.ofMillis(300);
     sendReads(client, 2, 1000);
@@ -72,6 +134,13 @@ class OverloadTest {
     assertThat(cluster.listReceived(CacheMessage.ForwardedGet.class)).hasSizeBetween(1, 300);
   }
 
+  private void refuseOriginReads() {
+    var overload = new RequestError(ErrorCode.OVERLOADED, "at capacity", 25, null, null);
+    cluster
+        .listNodes(Role.REPLICA, Role.PRIMARY_GROUP)
+        .forEach(origin -> origin.refuseRequests(OriginMessage.ReadRequest.class, overload));
+  }
+
   /** Makes {@code node} answer in order, one message per {@code serviceTime}. */
   private static void limitRate(FakeNode node, Duration serviceTime) {
     long[] idleAtNanos = {node.process.getClock().readNanos()};
@@ -84,7 +153,7 @@ class OverloadTest {
         };
   }
 
-  /** Resets the counts, and then reads the keys in turn. */
+  /** Resets the counts of prompt outcomes, and then reads the keys in turn. */
   private void sendReads(FenceCacheClient client, int readsPerMillisecond, int millis) {
     onTimeCount = 0;
     promptRefusalCount = 0;
@@ -103,6 +172,7 @@ class OverloadTest {
         .getAsync("key:" + sentCount++ % KEY_COUNT)
         .whenComplete(
             (result, error) -> {
+              answerCount += error == null ? 1 : 0;
               if (cluster.network.getNowNanos() - startNanos <= DEADLINE_NANOS) {
                 onTimeCount += error == null ? 1 : 0;
                 promptRefusalCount += error instanceof OverloadedException ? 1 : 0;

@@ -120,7 +120,6 @@ public final class ClientEngine {
             settings.timeout(),
             "max_pending_commit_bytes",
             settings.maxPendingCommitBytes());
-    context.getMetrics().registerGauge("shedding_reads", () -> readScheduler.isShedding() ? 1 : 0);
     var origins =
         new OriginReader(context, deadlines, prober, router, counters, cacheUpdater, nearCache);
     reader = new Reader(context, prober, readScheduler, rule, router, nearCache, origins, counters);

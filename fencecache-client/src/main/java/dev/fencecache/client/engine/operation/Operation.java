@@ -69,11 +69,6 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
     resume();
   }
 
-  /** Returns whether the operation is refused first in an overload. Thread-safe. */
-  protected boolean isSheddable() {
-    return false;
-  }
-
   /** Answers an operation that its queue has no capacity for, if possible. Thread-safe. */
   protected boolean tryAnswerLocally() {
     return false;

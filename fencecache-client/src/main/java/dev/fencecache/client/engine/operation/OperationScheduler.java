@@ -34,7 +34,6 @@ public final class OperationScheduler {
   final DeadlineQueue deadlines;
   final Prober prober;
   final long timeoutNanos;
-  private final ConcurrencyLimiter limiter;
   private final ArrayDeque<Operation> backlog = new ArrayDeque<>();
   // The first read of each key. Null unless a chunk of several operations is being started.
   private @Nullable Map<Key, Operation> chunkReads;
@@ -59,7 +58,6 @@ public final class OperationScheduler {
     this.deadlines = deadlines;
     this.prober = prober;
     this.timeoutNanos = timeout.toNanos();
-    limiter = new ConcurrencyLimiter(deadlines.clock.readNanos());
     Runnable takeTask = this::takeOperations;
     this.queue = new SubmissionQueue(limitName, maxWeight, () -> context.execute(takeTask));
   }
@@ -84,11 +82,6 @@ public final class OperationScheduler {
     return pollScheduled;
   }
 
-  /** Returns whether an overload has limited the operations in progress. */
-  public boolean isShedding() {
-    return limiter.getLimit() != ConcurrencyLimiter.NO_LIMIT;
-  }
-
   public int getUnfinishedCount() {
     return unfinishedCount;
   }
@@ -103,26 +96,8 @@ public final class OperationScheduler {
   }
 
   void recordFinish(Operation operation) {
-    if (operation.isSheddable() && limiter.recordFinish(unfinishedCount)) {
-      updateLimit(operation);
-    }
     unfinishedCount--;
     queue.releaseWeight(operation.getWeight());
-  }
-
-  private void updateLimit(Operation finished) {
-    boolean wasShedding = isShedding();
-    limiter.recordLatency(
-        finished.startedAtNanos, deadlines.clock.readNanos(), queue.getRefusalCount());
-    queue.setConcurrencyLimit(limiter.getLimit());
-    if (isShedding() && !wasShedding) {
-      context.schedule(ConcurrencyLimiter.LIMIT_DURATION_NANOS, this::expireLimit);
-    }
-  }
-
-  private void expireLimit() {
-    limiter.expireLimit(deadlines.clock.readNanos());
-    queue.setConcurrencyLimit(limiter.getLimit());
   }
 
   /**
@@ -176,8 +151,7 @@ public final class OperationScheduler {
   private void schedulePoll(OpenLoopDetector arrivals) {
     long nowNanos = deadlines.clock.readNanos();
     arrivals.recordArrivals(queue.takeDelayableCallCount(), nowNanos);
-    // Callers with a fixed concurrency cause no shedding.
-    boolean polled = arrivals.isDelayAllowed() || isShedding();
+    boolean polled = arrivals.isDelayAllowed();
     queue.setPolled(polled);
     if (polled && !pollScheduled) {
       pollScheduled = true;

@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class SubmissionQueue {
   static final String CLOSED_MESSAGE = "the client is closed";
   private static final String SATURATED_MESSAGE = "the client's event loop is saturated";
-  private static final String SHEDDING_MESSAGE =
-      "reads arrive faster than this client or its cache nodes can serve them";
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
   private final String limitMessage;
@@ -29,9 +27,7 @@ public final class SubmissionQueue {
   private final List<Operation> operations = new ArrayList<>();
   private final AtomicLong finishedWeight = new AtomicLong();
   private final AtomicBoolean wakeUpPending = new AtomicBoolean();
-  private final AtomicLong refusalCount = new AtomicLong();
   private volatile boolean saturated;
-  private volatile int concurrencyLimit = ConcurrencyLimiter.NO_LIMIT;
   private volatile BooleanSupplier callerMayWait = () -> false;
   private volatile long minDelayedTimeoutNanos;
   private volatile boolean polled;
@@ -59,7 +55,6 @@ public final class SubmissionQueue {
       }
       return;
     }
-    refusalCount.incrementAndGet();
     for (Operation operation : batch) {
       if (refusal.equals(CLOSED_MESSAGE)) {
         operation.deliverFailure(new UnavailableException(refusal));
@@ -132,34 +127,20 @@ public final class SubmissionQueue {
     this.saturated = saturated;
   }
 
-  /** Sheddable operations are refused while this weight is in progress. */
-  void setConcurrencyLimit(int limit) {
-    if (concurrencyLimit != limit) {
-      concurrencyLimit = limit;
-    }
-  }
-
-  long getRefusalCount() {
-    return refusalCount.get();
-  }
-
   /** Returns null, or the reason why {@code batch} is refused. */
   private synchronized @Nullable String tryAddOperations(List<? extends Operation> batch) {
     long weight = 0;
-    boolean sheddable = true;
     for (Operation operation : batch) {
       weight += operation.getWeight();
-      sheddable &= operation.isSheddable();
     }
     long unfinishedWeight = submittedWeight - finishedWeight.get();
     if (closed) {
       return CLOSED_MESSAGE;
     } else if (saturated) {
       return SATURATED_MESSAGE;
-    } else if (unfinishedWeight + weight > maxWeight) {
+    } else if (unfinishedWeight > 0 && unfinishedWeight + weight > maxWeight) {
+      // A batch that exceeds maxWeight by itself could otherwise never start.
       return limitMessage;
-    } else if (sheddable && unfinishedWeight >= concurrencyLimit) {
-      return SHEDDING_MESSAGE;
     }
     operations.addAll(batch);
     submittedWeight += weight;

@@ -384,11 +384,6 @@ final class ReadOperation extends RoutedOperation {
   }
 
   @Override
-  protected boolean isSheddable() {
-    return true;
-  }
-
-  @Override
   protected boolean tryAnswerLocally() {
     return !requirement.primaryOnly() && tryDeliverNearAnswer(/* started= */ false);
   }
