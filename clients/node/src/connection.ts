@@ -52,7 +52,7 @@ export class Connection {
     socket.pendingCount++;
     try {
       const results = (await pipeline.exec()) ?? [];
-      return results.map(([error, reply]) => (error ? translateError(error) : (reply as Reply)));
+      return results.map(([error, reply]) => (error ? translateError(error, socket.redis) : (reply as Reply)));
     } finally {
       socket.pendingCount--;
     }
@@ -100,9 +100,12 @@ export function checkReply(reply: Reply | errors.FenceCacheError): Reply {
   return reply;
 }
 
-function translateError(cause: Error): errors.FenceCacheError {
+function translateError(cause: Error, redis: Redis): errors.FenceCacheError {
   if (cause.name !== "ReplyError") {
-    return new errors.UnavailableError(`the gateway did not answer: ${cause.message}`, { cause });
+    // The URL can contain a password.
+    const { path, host, port } = redis.options;
+    const address = path ?? `${host ?? ""}:${String(port)}`;
+    return new errors.UnavailableError(`the gateway at ${address} did not answer: ${cause.message}`, { cause });
   }
   const ErrorType = ERROR_TYPES.get(cause.message.split(" ", 1)[0]) ?? errors.RejectedError;
   return new ErrorType(cause.message);

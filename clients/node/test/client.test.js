@@ -54,6 +54,11 @@ test("raises typed errors", async () => {
   await assert.rejects(unreachable.put("note:a", encodeNote("a")), UnavailableError);
 });
 
+test("names the address of a gateway that does not answer", async () => {
+  const url = await startProxy(() => true);
+  await assert.rejects(connectClient(url).get("note:a"), (error) => error.message.includes(`at ${new URL(url).host} `));
+});
+
 test("exports a token that covers a SQL commit", async () => {
   const reader = connectClient();
   let token;
