@@ -43,6 +43,12 @@ $$;
 CREATE OR REPLACE FUNCTION fencecache.list_outdated_listings(OUT pending_prefixes text[], OUT behind_prefixes text[])
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
+  -- Every round calls this, and the query below is expensive to start.
+  IF NOT EXISTS (TABLE fencecache.listing) THEN
+    pending_prefixes := '{}';
+    behind_prefixes := '{}';
+    RETURN;
+  END IF;
   SELECT coalesce(array_agg(key_prefix) FILTER (WHERE NOT is_behind), '{}'),
          coalesce(array_agg(key_prefix) FILTER (WHERE is_behind), '{}')
     INTO pending_prefixes, behind_prefixes
@@ -58,8 +64,8 @@ END $$;
 -- Whether a round is needed although nothing has committed.
 CREATE OR REPLACE FUNCTION fencecache.has_due_listing() RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN EXISTS (SELECT FROM fencecache.listing WHERE state = 'ready')
-         OR (fencecache.list_outdated_listings()).pending_prefixes <> '{}';
+  RETURN EXISTS (SELECT FROM fencecache.listing
+                  WHERE state = 'ready' OR (SELECT (fencecache.list_outdated_listings()).pending_prefixes <> '{}'));
 END $$;
 
 -- An insert waits for no step that holds the listing's row.
