@@ -77,6 +77,40 @@ Skipping the duplicate check alone gains 8% to 14%, for another column and sever
 | One join in `summarize_writes` | No gain |
 | Eight insertion points in `outbox_order`, with 128 writers on 6 cores, three runs each | Waiters for a page lock fell from 52-64 to 17-27. The rate (11,000-13,900 against 11,300-14,300 a second) and p99.9 (64-127 against 69-115 ms) did not change. |
 
+## The budget of one second
+
+The first tables count rows, and hide what a transaction costs. Millions of instructions for one second of the sale, which has 5,000 single rows and 730 feeds of 27:
+
+| Work | Single rows | Feeds | Share, % |
+|---|---|---|---|
+| The writers' own statements | 460 | 950 | 20 |
+| The trigger | 570 | 1,750 | 33 |
+| The checker's version query | 1,080 | 930 | 28 |
+| Cleanup, at 46,000 a row | 230 | 920 | 16 |
+| Rounds, estimated | | 250 | 3 |
+
+For a single row, the version query costs more than the write with its trigger, and two thirds of that is starting the executor. In CPU samples it is about 17%. The profile is flat: no C function has 6% by itself.
+
+| Change, in thousands of instructions | Before | After | Of the second |
+|---|---|---|---|
+| `find_write_version` expands its keys beside the table's row, without a function scan or a subquery: one key | 216 | 191 | 1.8% |
+| The same, 26 keys | 1,230 | 1,155 | 0.8% |
+| A round skips the listings' query if there is no listing | 152 | 53 | 0.1% |
+| So does the check of an idle database, for its whole transaction | 516 | 419 | |
+
+These gains are too small to show in wall time, and do not let an 8-core primary carry scale 1. What was tried or weighed and not kept:
+
+| Attempt | Result |
+|---|---|
+| No `BEGIN` and `COMMIT` in the runner's transactions | 442 instead of 456 in a real backend. Their 12% of the running backends is the commit itself. |
+| A second formula for the version, without `summarize_writes` | 15 less per transaction, for a copy of the logic |
+| Three other joins in `summarize_writes` | 4 to 8 less per query; the best costs 2.5 more per key |
+| `num_nulls` instead of `concat` around a transaction's settings | 8 less, of a miss's 770 |
+| Receipts with the WAL position in place of the version (not built) | It orders one machine's writes without a lookup. But a reader reports a version, so the checker could no longer order another machine's write against its own, which is how it finds a session that reads an older row. |
+| Buffering a transaction's keys in a setting (not built) | An estimated 55 instead of 87 per row, but `RESET ALL` would lose the keys. |
+
+What stands in the way is the same as above. Each key's version needs two index descents, 20 of its 35, and each recorded row needs its own `INSERT` until a statement trigger can be trusted to fire.
+
 ## The write ramp
 
 Three alternating runs of the steps from 27,400 rows a second, at commit b424abe8 on a quiet 32-core machine:

@@ -65,11 +65,10 @@ END $$;
 -- the new history's start. It is inlined, so a caller that prepares it should turn enable_seqscan off.
 CREATE OR REPLACE FUNCTION fencecache.find_write_version(VARIADIC written_keys text[])
 RETURNS TABLE (history_id bigint, version bigint) LANGUAGE sql STABLE AS $$
-  SELECT t.history_id,
-         (SELECT fencecache.compute_version(t.version_offset, t.fork_numbers, t.fork_offsets, write_number)
-                 + write_count FROM fencecache.summarize_writes(written_key))
-    FROM (SELECT * FROM fencecache.crash_marker, fencecache.cached_table
-           WHERE starts_with(written_keys[1], key_prefix) LIMIT 1) t, unnest(written_keys) written_key
+  SELECT history_id, fencecache.compute_version(version_offset, fork_numbers, fork_offsets, write_number) + write_count
+    FROM (SELECT history_id, version_offset, fork_numbers, fork_offsets, unnest(written_keys) AS written_key
+            FROM fencecache.crash_marker, fencecache.cached_table WHERE starts_with(written_keys[1], key_prefix)) t,
+         fencecache.summarize_writes(written_key)
 $$;
 
 CREATE OR REPLACE FUNCTION fencecache.get_clock_version() RETURNS bigint LANGUAGE sql AS $$
