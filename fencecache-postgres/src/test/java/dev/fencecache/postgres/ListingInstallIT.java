@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.ViewTemplate;
 import dev.fencecache.postgres.schema.DefinitionCheck;
 import dev.fencecache.postgres.schema.Installer;
 import dev.fencecache.postgres.schema.TableCatalog;
@@ -134,6 +136,41 @@ class ListingInstallIT extends ListingFixture {
     assertThat(queryLong(connection, "SELECT count(*) FROM fencecache.listing_summary")).isOne();
     installer.runScript(installer.planUninstall(List.of(), List.of("listing")));
     assertThat(TableCatalog.load(connection).isInstalled()).isFalse();
+  }
+
+  @Test
+  void invalidatesReferrerWhoseTargetBecomesOrCeasesToBeListing() throws SQLException {
+    String plainView = "\"card\": {\"table\": \"product\", \"columns\": [\"id\"]}";
+    String listing =
+        """
+        "card": {"table": "product", "columns": ["id"], "join": {"s": {"table": "seller", "on": {"id": "seller_id"}}}}
+        """;
+    String referrer =
+        """
+        "feature": {"table": "product", "columns": ["id"], "reference": {"card": {"view": "card", "on": ["id"]}}}
+        """;
+    runSql("CREATE INDEX ON product (seller_id)");
+    installViews(plainView + "," + referrer);
+    TestOrigin origin = startPrimaryOrigin();
+
+    for (String target : List.of(listing, plainView)) {
+      LogPosition start = origin.probe();
+      Answer cached = origin.read("feature:1");
+
+      installViews(target);
+
+      awaitListings(origin);
+      Answer current = origin.read("feature:1");
+      assertThat(ViewTemplate.decode(current.value()).hasFlag(ViewTemplate.REFERS_TO_LISTING))
+          .isEqualTo(target.equals(listing));
+      assertThat(origin.listInvalidations(start))
+          .as("referrer with an outdated flag")
+          .contains("feature:*");
+      assertThat(current.version()).isGreaterThan(cached.version());
+    }
+    LogPosition start = origin.probe();
+    installViews(plainView.replace("id", "title"));
+    assertThat(origin.listInvalidations(start)).containsOnly("card:*");
   }
 
   @Test

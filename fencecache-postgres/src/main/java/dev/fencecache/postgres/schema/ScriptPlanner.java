@@ -168,6 +168,7 @@ final class ScriptPlanner {
       parts.add(ListingScripts.createListings(isSchemaAltered ? definitions : stored));
       removed.forEach(definition -> parts.add(Scripts.callWithPrefix("remove_prefix", definition)));
       stored.forEach(definition -> parts.add(Scripts.storeDefinition(definition)));
+      listChangedReferrers().forEach(view -> parts.add(Scripts.invalidateKeys(view)));
       removed.forEach(definition -> parts.add(ValueQueries.deleteQuery(definition)));
       (isSchemaAltered ? definitions : stored)
           .forEach(definition -> parts.add(ValueQueries.storeQuery(definition)));
@@ -178,6 +179,16 @@ final class ScriptPlanner {
               .formatted(UUID.nameUUIDFromBytes(json.getBytes(UTF_8))));
     }
     return parts;
+  }
+
+  /** Returns the unchanged views whose templates get other flags from a changed target. */
+  private List<Definition> listChangedReferrers() {
+    var planned =
+        new TableCatalog(catalog.formatVersion(), "", definitions, catalog.defaultIsolation());
+    return catalog.definitions().stream()
+        .filter(view -> catalog.getTemplateFlags(view) != planned.getTemplateFlags(view))
+        .filter(definitions::contains)
+        .toList();
   }
 
   private void planTrigger(TableName table) throws SQLException {

@@ -213,6 +213,12 @@ final class Scripts {
             .formatted(quoteLiteral(definition.keyPrefix()));
   }
 
+  /** Invalidates the definition's keys, and raises their versions. */
+  static String invalidateKeys(Definition definition) {
+    return "SELECT fencecache.record_bulk_write(%s);\n"
+        .formatted(quoteArray(List.of(definition.keyPrefix())));
+  }
+
   /** Calls one of our SQL functions with the definition's key prefix. */
   static String callWithPrefix(String function, Definition definition) {
     return "SELECT fencecache.%s(%s);\n".formatted(function, quoteLiteral(definition.keyPrefix()));
