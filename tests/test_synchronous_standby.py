@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 import redis
-from harness import Cluster, Database, expect_failure, wait_until
+from harness import Cluster, Database, wait_until
 from harness.gateway import put_value
 from test_promotion import install_table, retry_command, retry_put, start_copy, wait_for_warning
 
@@ -108,7 +108,6 @@ def test_commit_is_refused_while_unlisted_standby_replaces_silent_unpromotable_o
         send_signal(process_ids, signal.SIGCONT)
 
 
-@expect_failure("a failed poll leaves the earlier list of WAL senders in effect", is_race=True)
 def test_commit_is_refused_while_polls_fail_and_unlisted_standby_streams(
         database: Database, cluster: Cluster, start_standby: StandbyStarter) -> None:
     install_table(database, cluster)

@@ -12,6 +12,7 @@ import dev.fencecache.postgres.failover.Problem;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.local.LocalServer;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,6 +94,26 @@ class StandbyLossIT extends PostgresFixture {
     unlisted.stop();
     waitUntil(() -> origin.listProblems().isEmpty());
     assertServes(origin);
+  }
+
+  @Test
+  void commitsWhilePollsFailOnlyUntilRoundFindsUnlistedStandby() throws Exception {
+    TestOrigin origin = startDefaultOrigin(List.of(primary));
+    LocalServer unlisted = registerResource(server.createStandby(findFreePort()));
+    assertServes(origin);
+    // Polls read this view, and rounds do not.
+    Connection locker =
+        beginTransaction("ALTER VIEW pg_stat_wal_receiver SET (security_barrier = false)");
+    assertServes(origin);
+
+    unlisted.start();
+    waitForSenders(STREAMING, 1);
+
+    assertThat(canCommit(origin)).as("commit while polls fail").isFalse();
+    assertRefusesOnlyCommits(origin, "whose poll failed");
+    unlisted.stop();
+    waitUntil(() -> canCommit(origin));
+    locker.rollback();
   }
 
   @Test

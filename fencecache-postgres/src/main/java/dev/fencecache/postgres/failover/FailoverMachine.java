@@ -308,7 +308,27 @@ public final class FailoverMachine {
       }
       decision = Decision.CHECKING;
     }
-    return decision;
+    return decision.state == State.PRIMARY ? checkSendersOfRound(own, calledAtNanos) : decision;
+  }
+
+  /**
+   * Only polls attribute senders, and they can fail while rounds succeed. So unless the last round
+   * has listed the senders and each is attributed, a poll that follows the call must succeed.
+   */
+  private Decision checkSendersOfRound(@Nullable Observation own, long calledAtNanos) {
+    if (primary != null
+        && !primary.hasSynchronousStandbys()
+        && observations.getAttribution(instance).areAttributed(primary.senderIds())) {
+      return Decision.PRIMARY;
+    } else if (own == null || !isStartedAfter(own, calledAtNanos)) {
+      return Decision.CHECKING;
+    }
+    return own instanceof Failure failure
+        ? Decision.ofRefusal(
+            Problem.ASYNCHRONOUS_STANDBY,
+            "an unlisted standby may stream from %s, whose poll failed: %s"
+                .formatted(describeInstance(instance), failure.detail()))
+        : Decision.PRIMARY;
   }
 
   /** Returns this instance and the standbys that can pass on its WAL. */

@@ -1,6 +1,7 @@
 package dev.fencecache.postgres.failover;
 
 import dev.fencecache.postgres.jdbc.Row;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasSynchronousStandbys whether {@code synchronous_standby_names} is set
  * @param flushedLsn follows every commit that was visible before the query, unless that was
  *     asynchronous and no round has followed it
+ * @param senderIds see {@link WalStreams}; not read, and empty, if {@code hasSynchronousStandbys}
  */
 public record PrimaryStatus(
     String startTime,
@@ -21,7 +23,8 @@ public record PrimaryStatus(
     String confirmationTime,
     @Nullable FailoverMode mode,
     boolean hasSynchronousStandbys,
-    long flushedLsn) {
+    long flushedLsn,
+    Set<String> senderIds) {
   /** Yields the row for {@link #decodeRow}. */
   public static final String QUERY =
       """
@@ -30,9 +33,12 @@ public record PrimaryStatus(
              CASE WHEN confirmed_server_started_at = pg_postmaster_start_time()
                   THEN extract(epoch FROM confirmed_at)::text ELSE '' END AS confirmation_time,
              failover_mode, current_setting('synchronous_standby_names') <> '' AS has_synchronous_standbys,
-             pg_wal_lsn_diff(lsn, '0/0') AS lsn
+             pg_wal_lsn_diff(lsn, '0/0') AS lsn,
+             CASE WHEN current_setting('synchronous_standby_names') = ''
+                  THEN (SELECT sender_ids FROM (%s) senders) ELSE '{}' END AS sender_ids
         FROM fencecache.history, pg_current_wal_flush_lsn() lsn
-      """;
+      """
+          .formatted(WalStreams.SENDER_QUERY);
 
   public static PrimaryStatus decodeRow(Row row) {
     return new PrimaryStatus(
@@ -42,7 +48,8 @@ public record PrimaryStatus(
         row.getString("confirmation_time"),
         FailoverMode.decodeMode(row.findString("failover_mode")),
         row.isTrue("has_synchronous_standbys"),
-        row.getLong("lsn"));
+        row.getLong("lsn"),
+        Set.copyOf(row.getStrings("sender_ids")));
   }
 
   /** Returns an id that changes when the server restarts or an operator confirms it. */

@@ -90,6 +90,11 @@ final class SenderAttribution {
     return receiverIdsBySenderId.values().stream().anyMatch(ids -> ids.contains(receiver.id()));
   }
 
+  /** Returns whether each of {@code senderIds} is proven to be a listed standby's. */
+  boolean areAttributed(Set<String> senderIds) {
+    return receiverIdsBySenderId.keySet().containsAll(senderIds);
+  }
+
   boolean hasUnattributedSender() {
     return !unattributedSenderIds.isEmpty();
   }

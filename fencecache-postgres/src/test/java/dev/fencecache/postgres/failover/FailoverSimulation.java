@@ -335,6 +335,7 @@ final class FailoverSimulation {
         server.confirmationTime,
         mode,
         hasSynchronousStandbys,
-        0);
+        0,
+        Set.of());
   }
 }

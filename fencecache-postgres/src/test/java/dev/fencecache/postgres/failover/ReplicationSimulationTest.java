@@ -9,6 +9,7 @@ import dev.fencecache.postgres.failover.ReplicationBarrier.Outcome;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -65,7 +66,8 @@ class ReplicationSimulationTest {
 
     void finishRound() {
       tracker.onRound(
-          new LogPosition(HISTORY_ID, head), new PrimaryStatus("", 1, 1, "", null, true, head));
+          new LogPosition(HISTORY_ID, head),
+          new PrimaryStatus("", 1, 1, "", null, true, head, Set.of()));
       tracker.startBarrierIfNeeded();
     }
 
