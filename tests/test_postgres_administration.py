@@ -148,7 +148,6 @@ def test_write_that_a_temporary_outbox_trigger_discards_is_noticed(database: Dat
     assert wait_until(lambda: connection.get("product:1") != old_value, 6)
 
 
-@expect_failure("the writer looks for foreign objects in its own snapshot", is_race=True)
 def test_write_with_older_snapshot_than_a_temporary_outbox_trigger_is_noticed(
     database: Database, cluster: Cluster
 ) -> None:

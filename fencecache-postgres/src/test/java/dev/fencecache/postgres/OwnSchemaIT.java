@@ -125,17 +125,7 @@ class OwnSchemaIT extends ViewFixture {
       })
   void invalidatesWriteBesideObjectThatNoRoundSees(String creation, String removal)
       throws Exception {
-    runSql(
-        """
-        ALTER TABLE fencecache.outbox SET (autovacuum_enabled = off);
-        CREATE FUNCTION discard() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
-        CREATE FUNCTION misname() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.key := NEW.key || 0; RETURN NEW; END'
-        """);
-    runSql(DISCARDING_RULE + "; DROP RULE discard ON fencecache.outbox");
-    TestOrigin.waitUntil(origin::canProbe);
-    runSql("UPDATE product SET rank = 0");
-    start = origin.probe();
-    closeResource(origin);
+    prepareUnseenObject();
 
     // The writer has its plans, and waits for the object's lock.
     Connection creator = beginTransaction(creation);
@@ -152,6 +142,49 @@ class OwnSchemaIT extends ViewFixture {
     LogPosition head = origin.probe();
     runSql("DELETE FROM product WHERE id = 43");
     assertThat(origin.listInvalidations(head)).containsExactlyInAnyOrder("product:43", "row:43");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "ISOLATION LEVEL REPEATABLE READ | " + DISCARDING_RULE + " | RULE",
+        "ISOLATION LEVEL REPEATABLE READ | " + DISCARDING_TRIGGER + " | TRIGGER",
+        "ISOLATION LEVEL REPEATABLE READ; SET LOCAL session_replication_role = replica | "
+            + DISCARDING_TRIGGER
+            + "; ALTER TABLE fencecache.outbox ENABLE ALWAYS TRIGGER discard | TRIGGER",
+        "ISOLATION LEVEL SERIALIZABLE | CREATE TRIGGER discard BEFORE INSERT ON fencecache.outbox FOR EACH ROW"
+            + " WHEN (NEW.key LIKE '%:42') EXECUTE FUNCTION discard() | TRIGGER"
+      })
+  void invalidatesWriteBesideObjectThatIsNewerThanItsSnapshot(
+      String mode, String creation, String objectKind) throws Exception {
+    prepareUnseenObject();
+
+    Connection writer = beginTransaction("SET TRANSACTION " + mode + "; TABLE product");
+    runSql(creation);
+    Sql.runStatements(writer, UPDATE);
+    writer.commit();
+    runSql("DROP " + objectKind + " discard ON fencecache.outbox");
+
+    assertThat(startPrimaryOrigin().listInvalidations(start))
+        .as("write with an older snapshot")
+        .contains("product:*", "row:*");
+  }
+
+  @Test
+  void recordsKeysOfSerializableWritersWithoutConflict() throws SQLException {
+    // An insert reads nothing by itself.
+    String insert = "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; INSERT INTO product VALUES (%d)";
+    Connection first = beginTransaction(insert.formatted(1));
+    Connection second = beginTransaction(insert.formatted(2));
+
+    first.commit();
+    second.commit();
+
+    assertThat(origin.listInvalidations(start))
+        .containsExactlyInAnyOrder("product:1", "product:2", "row:1", "row:2");
+    assertThat(queryLong(connection, "SELECT count(*) FROM fencecache.snapshot_parent")).isZero();
   }
 
   @Test
@@ -223,6 +256,21 @@ class OwnSchemaIT extends ViewFixture {
     // The GRANT has rewritten the pg_class row of reserved_row.
     assertThat(origin.listInvalidations(start))
         .containsExactlyInAnyOrder("title:*", "__fencecache:*");
+  }
+
+  /** Sets {@code relhasrules}, and stops the origin. */
+  private void prepareUnseenObject() throws Exception {
+    runSql(
+        """
+        ALTER TABLE fencecache.outbox SET (autovacuum_enabled = off);
+        CREATE FUNCTION discard() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE FUNCTION misname() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.key := NEW.key || 0; RETURN NEW; END'
+        """);
+    runSql(DISCARDING_RULE + "; DROP RULE discard ON fencecache.outbox");
+    TestOrigin.waitUntil(origin::canProbe);
+    runSql("UPDATE product SET rank = 0");
+    start = origin.probe();
+    closeResource(origin);
   }
 
   private void changeSchema(String statements) throws SQLException {

@@ -6,6 +6,10 @@ ALTER TABLE fencecache.cached_table ADD unrecorded_writers text[] NOT NULL DEFAU
 -- See trust_catalog.
 ALTER TABLE fencecache.installation ADD is_catalog_trusted boolean NOT NULL DEFAULT false;
 
+-- Both stay empty. See describe_latest_foreign_objects.
+CREATE TABLE fencecache.snapshot_parent (id bigint PRIMARY KEY);
+CREATE TABLE fencecache.snapshot_child (id bigint PRIMARY KEY REFERENCES fencecache.snapshot_parent ON UPDATE CASCADE);
+
 -- See digest.sql.
 CREATE TABLE fencecache.catalog_digest (
   -- 'prefix=KEY_PREFIX'; 'tables' for all prefixes but omitted_prefixes; or 'schema' for our own objects.

@@ -50,20 +50,53 @@ BEGIN
   RETURN (SELECT pg_catalog.string_agg(description, ', ') FROM fencecache.list_foreign_objects(table_ids) description);
 END $$;
 
+-- A STABLE function has the snapshot of the statement that fires it.
+CREATE OR REPLACE FUNCTION fencecache.raise_foreign_objects() RETURNS trigger
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RAISE SQLSTATE 'FCOBJ' USING MESSAGE = coalesce((
+    SELECT string_agg(description, ', ')
+      FROM fencecache.list_foreign_objects(current_setting('fencecache.checked_table_ids')::oid[]) description), '');
+END $$;
+
+CREATE OR REPLACE TRIGGER guard_objects BEFORE UPDATE ON fencecache.snapshot_child
+EXECUTE FUNCTION fencecache.raise_foreign_objects();
+
+-- Like describe_foreign_objects, but also sees the objects that are newer than the transaction's snapshot.
+-- At every isolation level, a foreign key's cascade runs in the latest snapshot. Its trigger returns the result
+-- in an error, which undoes the writes. No statement scans snapshot_parent or writes a row of snapshot_child,
+-- so serializable callers do not conflict.
+CREATE OR REPLACE FUNCTION fencecache.describe_latest_foreign_objects(table_ids oid[]) RETURNS text
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF current_setting('transaction_isolation') IN ('read committed', 'read uncommitted') THEN
+    RETURN fencecache.describe_foreign_objects(table_ids);
+  END IF;
+  BEGIN
+    PERFORM set_config('fencecache.checked_table_ids', table_ids::text, true);
+    FOR step IN 1 .. 2 LOOP
+      INSERT INTO fencecache.snapshot_parent VALUES (pg_backend_pid()) ON CONFLICT (id) DO UPDATE SET id = -excluded.id;
+    END LOOP;
+    RAISE SQLSTATE 'FCOBJ' USING MESSAGE = 'unknown, because the foreign key of fencecache.snapshot_child is not enforced';
+  EXCEPTION WHEN SQLSTATE 'FCOBJ' THEN
+    RETURN nullif(SQLERRM, '');
+  END;
+END $$;
+
 -- An object that is dropped before the next round leaves no trace, so each writer checks the tables into which
 -- it has inserted. This is declared IMMUTABLE so that it runs when a trigger is planned, and the regclass
--- constants make a new object invalidate that plan. The volatile call takes a new snapshot.
+-- constants make a new object invalidate that plan.
 CREATE OR REPLACE FUNCTION fencecache.has_foreign_objects(VARIADIC table_ids regclass[]) RETURNS boolean
 LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN fencecache.describe_foreign_objects(table_ids::oid[]) IS NOT NULL;
+  RETURN fencecache.describe_latest_foreign_objects(table_ids::oid[]) IS NOT NULL;
 END $$;
 
 -- Invalidates the prefixes if a foreign object can have discarded or changed this write's rows. Returns NULL.
 CREATE OR REPLACE FUNCTION fencecache.record_unverified_write(prefixes text[], VARIADIC table_ids regclass[])
 RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  foreign_objects CONSTANT text := fencecache.describe_foreign_objects(table_ids::oid[]);
+  foreign_objects CONSTANT text := fencecache.describe_latest_foreign_objects(table_ids::oid[]);
 BEGIN
   IF foreign_objects IS NOT NULL THEN
     -- A statement that a rule has rewritten to nothing depends on no table, so its plan would outlive the rule.
