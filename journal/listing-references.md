@@ -16,4 +16,12 @@ An expansion accepts a `null` once the referrer and the absent row are each prov
 
 Single runs on a loaded machine, through a gateway. 600 deletes and inserts gave no `null` and no error. A page with five permanent `null`s had a median of 0.12 ms, so it needs no probe, and 32 ms while its listing was behind.
 
-The flag of a reference to a listing is computed when the referrer is read. If its target is later redefined as a listing, a cached referrer lacks the flag until it is written or evicted.
+## A target that is redefined
+
+The flag of a reference to a listing is computed when the referrer is read. After its target was redefined as a listing, a cached referrer lacked the flag, and one version had two values. The test showed that first. It does not show a wrong `null`, which a reading had predicted and which we could not construct: the listing is built after every write that such a referrer reflects. But the proof, and deltas, rely on one value per version.
+
+| Option | Verdict |
+|---|---|
+| Flag every reference | Each miss of a view with an optional reference would cost a probe. |
+| Refuse the redefinition | Adding a join to a referenced view is an ordinary change. |
+| **`install` invalidates each view whose flags change, in the same transaction** | Chosen. It costs one flush of the referrer, beside that of the target. |

@@ -81,6 +81,20 @@ This does not cover a server that is promoted and replaced while no origin can r
 differs between two copies: the start time changes at each start, and `stats_reset` at each crash. Waiting for an operator after every restart of a listed
 standby would leave no configuration that survives one. Listing a URL is therefore the operator's statement of identity.
 
+## Polls that fail while rounds succeed
+
+Only polls listed the WAL senders, and a failed poll counted as a recent observation. So the last list stayed in effect for any time.
+
+| Option | Verdict |
+|---|---|
+| Refuse commits once the last successful poll is too old | A timer, and a single server would refuse commits whenever load delays its polls by a second. |
+| A successful poll after every commit | Exact, but a further round trip for each commit. |
+| **The round lists the senders** | Chosen. The round that precedes a receipt follows the commit. With no sender, or only attributed ones, no poll is needed. Otherwise a poll that starts afterwards decides, and its failure refuses. |
+
+The round reads the senders only while `synchronous_standby_names` is empty. The change also closed the 0.2 s between two healthy polls.
+
+A standby that is disconnected, or streams from a listed one that is silent, is still invisible. Refusing commits whenever a read replica is silent would cover the second case and never the first, so both are left to the assumption that a failover promotes only a standby that has confirmed every commit.
+
 ## Attachments between two polls
 
 Only a replication slot keeps a trace. Recording every inactive slot would stop reads between `pg_basebackup --create-slot` and the standby's start,

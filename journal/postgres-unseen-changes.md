@@ -17,7 +17,21 @@ The check follows the inserts. Before them it would miss an object whose lock th
 
 **The test found a second bug.** An insert that `DO INSTEAD NOTHING` has rewritten is an empty list of queries, which depends on no table. Its plan outlived the rule, so that session lost every later record, even if a round had seen the rule. The check now discards the session's plans. The same rule on `batch` let probes succeed at an old position, and now fails the round.
 
-**What remains:** a `REPEATABLE READ` writer cannot see an object that another session created after its snapshot, and SQL has no way to list triggers with a newer one. The owner can also set `fencecache.is_own_write` and delete any row. So the guards detect mistakes, and the proof assumes that nobody changes the schema.
+### Writers with an older snapshot
+
+Above `READ COMMITTED`, that check could not see an object that another session had created after the writer's snapshot. We first concluded that SQL cannot list triggers with a newer snapshot, and widened assumption A3 to "no program changes the schema". That was no fix, and the conclusion was wrong.
+
+| Option | Verdict |
+|---|---|
+| Compare each inserted row with `RETURNING`, above `READ COMMITTED` only | Needs a second form of every insert, and a test of the isolation level for each row. A view's duplicate key looks like a discarded row. |
+| Read the inserted rows again | Takes predicate locks on the outbox, so serializable writers would abort each other. |
+| `EXPLAIN ANALYZE` of a trial insert | Omits a trigger whose `WHEN` clause rejects the trial row. |
+| An event trigger | Needs a superuser. |
+| **Run the same catalog query inside a foreign key's cascade** | Chosen. A cascade must find rows that are newer than the transaction's snapshot, so PostgreSQL runs it in the latest one, and a `STABLE` statement trigger inherits that. |
+
+It runs only when the trigger function is planned, so a row costs what it did. With `session_replication_role = replica` no cascade runs. Such a writer above `READ COMMITTED` assumes the worst, and each of its transactions invalidates the table.
+
+A3 is again that of 2121c4d. A program that sets `fencecache.is_own_write` declares itself a node, and nodes do not lie.
 
 ## A migration that a permit's own trigger hides
 
@@ -44,3 +58,5 @@ They leave the same catalog and the same outbox, since no code of ours ran in ei
 | A check constraint or index predicate that is evaluated without triggers | `DELETE` evaluates neither. |
 
 So only the operator knows. `confirm_migration` had to end each migration, which a framework's migrations do not do. `trust_catalog()` replaces it with one statement per installation. The default stays safe.
+
+Against 2121c4d this is safer, and costs only a flush. That release missed history 2 and served the deleted row, and invalidated nothing for history 1. Now both invalidate the table once, which can raise its misses and never makes an answer wrong. With `trust_catalog()`, both behave as in 2121c4d.

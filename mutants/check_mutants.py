@@ -35,7 +35,7 @@ class IntegrationTest:
 
 @dataclass(frozen=True)
 class Edit:
-    """Replaces the only occurrence of `original`, ignoring whitespace, in one class."""
+    """Replaces the only occurrence of `original`, ignoring whitespace, in one class or SQL file."""
 
     class_name: str
     original: str
@@ -87,7 +87,8 @@ def load_mutants() -> dict[str, list[Edit]]:
 
 
 def find_source(class_name: str) -> Path:
-    sources = list(MUTANT_DIRECTORY.parent.glob(f"fencecache-*/src/main/java/**/{class_name}.java"))
+    file_name = class_name if class_name.endswith(".sql") else f"{class_name}.java"
+    sources = list(MUTANT_DIRECTORY.parent.glob(f"fencecache-*/src/main/**/{file_name}"))
     if len(sources) != 1:
         raise MutantError(f"class_name={class_name} matches {len(sources)} files, expected 1")
     return sources[0]
