@@ -29,7 +29,15 @@ Above `READ COMMITTED`, that check could not see an object that another session 
 | An event trigger | Needs a superuser. |
 | **Run the same catalog query inside a foreign key's cascade** | Chosen. A cascade must find rows that are newer than the transaction's snapshot, so PostgreSQL runs it in the latest one, and a `STABLE` statement trigger inherits that. |
 
-It runs only when the trigger function is planned, so a row costs what it did. With `session_replication_role = replica` no cascade runs. Such a writer above `READ COMMITTED` assumes the worst, and each of its transactions invalidates the table.
+It runs only when the trigger function is planned, so a row costs what it did. These are thousands of instructions with the user's statement, from single callgrind runs:
+
+| | `READ COMMITTED`, before | After | `REPEATABLE READ`, before | After |
+|---|---|---|---|---|
+| Update of a table's row | 204.6 | 204.7 | 204.1 | 204.0 |
+| Insert into a table with three views | 397.8 | 397.7 | 396.9 | 397.3 |
+| Update after `DISCARD PLANS` | 3,690 | 3,789 | 3,688 | 4,273 |
+
+With `session_replication_role = replica` no cascade runs. Such a writer above `READ COMMITTED` assumes the worst, and each of its transactions invalidates the table.
 
 A3 is again that of 2121c4d. A program that sets `fencecache.is_own_write` declares itself a node, and nodes do not lie.
 
