@@ -2,9 +2,9 @@
 // With the argument "no-token", the read omits the edit's token.
 import { Redis } from "ioredis";
 import pg from "pg";
-import { getPage, renameProduct } from "../../../../../examples/recipes/own-edits.mjs";
 
 const PRODUCT_ID = 3;
+const PAGE_KEY = `page:${PRODUCT_ID}`;
 const EDIT_COUNT = 100;
 
 const database = new pg.Pool({ connectionString: process.env.DATABASE_URL });
@@ -12,11 +12,13 @@ const writer = new Redis(process.env.CACHE_URL);
 const reader = new Redis(process.env.CACHE_URL);
 let missCount = 0;
 for (let index = 0; index < EDIT_COUNT; index++) {
-  await getPage(reader, PRODUCT_ID);
+  await reader.call("DB.GET", PAGE_KEY);
   const title = `Node ${process.pid} ${index}`;
-  const token = await renameProduct(database, writer, PRODUCT_ID, title);
-  const page = await getPage(reader, PRODUCT_ID, process.argv[2] === "no-token" ? undefined : token);
-  missCount += page.title === title ? 0 : 1;
+  await database.query("UPDATE product SET title = $1 WHERE id = $2", [title, PRODUCT_ID]);
+  const token = await writer.call("DB.SYNC");
+  const options = process.argv[2] === "no-token" ? [] : ["TOKEN", token];
+  const [value] = await reader.call("DB.GET", PAGE_KEY, ...options);
+  missCount += JSON.parse(value).title === title ? 0 : 1;
 }
 console.log(missCount);
 await Promise.all([database.end(), writer.quit(), reader.quit()]);

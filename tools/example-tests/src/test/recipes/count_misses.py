@@ -1,12 +1,13 @@
 """Prints how many of 100 edits the next read, on another connection, does not show."""
 
+import json
 import os
 
 import psycopg
-from own_edits import get_page, rename_product
 from redis import Redis
 
 PRODUCT_ID = 2
+PAGE_KEY = f"page:{PRODUCT_ID}"
 EDIT_COUNT = 100
 
 
@@ -15,10 +16,13 @@ def count_misses() -> int:
     miss_count = 0
     with psycopg.connect(os.environ["DATABASE_URL"]) as database:
         for index in range(EDIT_COUNT):
-            get_page(reader, PRODUCT_ID, None)
+            reader.execute_command("DB.GET", PAGE_KEY)
             title = f"Python {index}"
-            page = get_page(reader, PRODUCT_ID, rename_product(database, writer, PRODUCT_ID, title))
-            miss_count += page is None or page["title"] != title
+            database.execute("UPDATE product SET title = %s WHERE id = %s", (title, PRODUCT_ID))
+            database.commit()
+            token = writer.execute_command("DB.SYNC")
+            value = reader.execute_command("DB.GET", PAGE_KEY, "TOKEN", token)[0]
+            miss_count += value is None or json.loads(value)["title"] != title
     return miss_count
 
 

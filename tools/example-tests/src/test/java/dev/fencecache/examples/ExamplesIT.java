@@ -245,7 +245,6 @@ class ExamplesIT {
             Map.of(
                 "CACHE_URL", cacheUrl,
                 "DATABASE_URL", database.getUrl().substring("jdbc:".length()),
-                "PYTHONPATH", "../../examples/recipes",
                 "SSL_CERT_FILE", authorityFile,
                 "NODE_EXTRA_CA_CERTS", authorityFile));
     return new String(builder.start().getInputStream().readAllBytes(), UTF_8).strip();
