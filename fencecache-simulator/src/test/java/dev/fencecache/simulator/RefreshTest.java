@@ -70,12 +70,13 @@ class RefreshTest {
     List<Key> keys = IntStream.range(0, 200).mapToObj(index -> Key.of("row:" + index)).toList();
     scenario.generateReads(keys.size(), 1, keys.iterator()::next);
 
-    for (int index = 0; index < 40; index++) {
-      keys.forEach(key -> scenario.commitWithoutClient(key, "value"));
-      scenario.runMillis(700);
-    }
+    writeRows(keys, 40);
+    long refreshCount = scenario.getCount("cache refreshes_total outcome read");
+    writeRows(keys, 5);
 
-    assertThat(scenario.getCount("cache refreshes_total outcome read")).isBetween(600L, 1000L);
+    // The mean is 800, and the standard deviation 49.
+    assertThat(refreshCount).isBetween(650L, 950L);
+    assertThat(scenario.getCount("cache refreshes_total outcome read")).isEqualTo(refreshCount);
   }
 
   @Test
@@ -146,6 +147,13 @@ class RefreshTest {
 
     assertThat(scenario.getCount("cache fills_total outcome rejected")).isPositive();
     assertThat(scenario.readValue(scenario.reader)).isEqualTo("third");
+  }
+
+  private void writeRows(List<Key> keys, int writeCount) {
+    for (int index = 0; index < writeCount; index++) {
+      keys.forEach(key -> scenario.commitWithoutClient(key, "value"));
+      scenario.runMillis(700);
+    }
   }
 
   private void writeRow(String value) {
