@@ -2,6 +2,7 @@ package dev.fencecache.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
@@ -122,6 +123,20 @@ final class BatchLog {
   /** Returns null for a write that is unsequenced, old or in a large batch. */
   @Nullable SequencedWrite findWrite(Key key, long writeId) {
     return writesById.get(new IndexKey(key, writeId));
+  }
+
+  /**
+   * Returns {@code answer} with the key's fence as its {@code validFrom}, if that is lower. An
+   * absent row has no version, so only this tells a reader that it has stayed absent between two
+   * reads.
+   */
+  Answer lowerValidFrom(Key key, Answer answer) {
+    if (answer.historyId() != head.historyId() || answer.validFrom() > cursor.position) {
+      return answer;
+    }
+    long validFrom = Math.min(answer.validFrom(), outbox.findFence(key, 0));
+    return new Answer(
+        answer.historyId(), answer.value(), answer.version(), validFrom, answer.validThrough());
   }
 
   void advanceHead(long position) {

@@ -332,7 +332,11 @@ final class RowReader {
     var answers = new ArrayList<@Nullable Answer>();
     for (Result result : results) {
       switch (result) {
-        case Sequenced(Answer answer) -> answers.add(answer);
+        case Sequenced(Answer answer) ->
+            answers.add(
+                answer.value() == null
+                    ? sequencer.getLog().lowerValidFrom(read.keys.get(answers.size()), answer)
+                    : answer);
         case Unsequenced row
             when row.answer().historyId() == sequencer.getLog().getHead().historyId() ->
             answers.add(assignPosition(row));

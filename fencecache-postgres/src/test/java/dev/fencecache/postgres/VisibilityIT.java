@@ -14,6 +14,8 @@ import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The orders in which PostgreSQL makes commits durable, visible and replicated. */
 class VisibilityIT extends PostgresFixture {
@@ -38,6 +40,22 @@ class VisibilityIT extends PostgresFixture {
     longTransaction.commit();
 
     assertThat(origin.listInvalidations(cursor)).containsExactly("product:1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM product WHERE id = 1", "TRUNCATE product"})
+  void keepsValidFromOfAbsentRowUntilItsNextWrite(String delete) throws SQLException {
+    long earlierPosition = origin.probe().position();
+    runSql(delete);
+    long deletePosition = origin.probe().position();
+    runSql("INSERT INTO product VALUES (100)");
+    origin.probe();
+
+    // A round can commit between the read's statement and the loading of its batch.
+    TestOrigin.waitUntil(() -> origin.read("product:1").validFrom() <= deletePosition);
+    assertThat(origin.read("product:1").validFrom())
+        .as("validFrom of an absent row")
+        .isGreaterThan(earlierPosition);
   }
 
   @Test

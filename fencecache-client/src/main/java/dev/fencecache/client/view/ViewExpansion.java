@@ -10,10 +10,8 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.ViewTemplate;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +43,11 @@ public final class ViewExpansion {
   private int passCount;
   private boolean needsProbe;
 
-  /** The pairs of a referrer and an absent target that were both read again after a probe. */
-  private final Set<List<Part>> probedReferences = new HashSet<>();
+  /**
+   * For a referrer and an absent target that were both read again after a probe, the position
+   * through which that probe has made the listings reflect the rows.
+   */
+  private final Map<List<Part>, Long> probedPositions = new HashMap<>();
 
   private ViewExpansion(
       PartSource source, ReadRequirement requirement, Consumer<List<ViewOutcome>> callback) {
@@ -145,7 +146,14 @@ public final class ViewExpansion {
     if (referrer.getAnswer().historyId() != target.getAnswer().historyId()) {
       repeatRead(tree, referrer);
       repeatRead(tree, target);
-    } else if (canListingLag(referrer, target) && probedReferences.add(List.of(referrer, target))) {
+    } else if (canListingLag(referrer, target)) {
+      // A listing skips states and a behind one has no stable validFrom, so no number of probes
+      // could prove more about an absent listing.
+      probedPositions.put(
+          List.of(referrer, target),
+          referrer.hasTemplateFlag(ViewTemplate.REFERS_TO_LISTING)
+              ? Long.MAX_VALUE
+              : target.earliestValidFrom);
       needsProbe = true;
       repeatRead(tree, referrer);
       repeatRead(tree, target);
@@ -168,7 +176,8 @@ public final class ViewExpansion {
                 : 0);
     return position > 0
         && (source.findListedPosition(referrer.getAnswer()) < position
-            || source.findListedPosition(target.getAnswer()) < position);
+            || source.findListedPosition(target.getAnswer()) < position)
+        && probedPositions.getOrDefault(List.of(referrer, target), 0L) < position;
   }
 
   private void raiseRepeatFloor(Part newer) {

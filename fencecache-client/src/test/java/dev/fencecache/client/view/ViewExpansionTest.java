@@ -3,6 +3,7 @@ package dev.fencecache.client.view;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.UncheckedAnswers;
@@ -95,6 +96,47 @@ class ViewExpansionTest {
     source.probeListener = () -> source.putRow("page", "[]");
 
     assertThat(getText(expandKey("page"))).as("page after a delete").isEqualTo("[]");
+  }
+
+  @Test
+  void probesAgainIfRowOfListingIsDeletedAgainAfterTheProbe() {
+    source.templateFlags = ViewTemplate.IS_LISTING;
+    source.listedPosition = source.putRow("page", "[<card>]");
+    source.putRow("card", null);
+    source.probeListener =
+        () -> {
+          source.putRow("card", "1");
+          source.putRow("card", null);
+          source.probeListener = () -> source.putRow("page", "[]");
+        };
+
+    assertThat(getText(expandKey("page"))).as("page after two deletes").isEqualTo("[]");
+  }
+
+  @Test
+  void probesOnceForAbsentListingWhoseReferrerKeepsChanging() {
+    source.templateFlags = ViewTemplate.REFERS_TO_LISTING;
+    source.batchListener = () -> source.putRow("page", "{<detail>}");
+
+    assertThat(getText(expandKey("page"))).isEqualTo("{null}");
+    assertThat(source.batches).containsExactly("[page]", "[detail]", "[page, detail]");
+  }
+
+  /** An expected failure. See "Listings" in docs/known-issues.md. */
+  @Test
+  void findsRowOfReferredListingThatReturnsAfterTheProbe() {
+    source.templateFlags = ViewTemplate.REFERS_TO_LISTING;
+    source.putRow("page", "{<detail>}");
+    source.probeListener =
+        () -> {
+          source.putRow("page", "{}");
+          source.putRow("page", "{<detail>}");
+          source.probeListener = () -> source.putRow("detail", "1");
+        };
+
+    String text = getText(expandKey("page"));
+
+    assertThatThrownBy(() -> assertThat(text).isEqualTo("{1}")).isInstanceOf(AssertionError.class);
   }
 
   @Test
