@@ -58,3 +58,17 @@ At scale 0.5 the sale then had 0.143 on a quiet host: writers 0.047, clients' re
 A common prefix and suffix would do for this workload, but a real edit changes a price near the start and a time near the end. `ValueEdits` therefore probes for further runs. Deflate with the old value as its dictionary was not tried.
 
 The base is named by its version, so the proof needs no hash. A checksum of the result guards against a version that repeats by mistake.
+
+## A second reading
+
+It found no defect.
+
+| Attempt | Why it fails |
+|---|---|
+| A client sends a delta, which has no signature | `Deltas` needs the permission `NODE`. |
+| An outdated base answers a read, or reaches a peer or the feed | Only `findBase` returns it. Compaction and a rewind keep its kind. |
+| A late delta replaces a newer value | Its result is an ordinary fill, which the fence rejects. |
+| A base from a lost history has the same version | A new history gets a new `DeltaSender`, and a rewind removes each base beyond the fork. |
+| The feed pairs a delta with the proof of a later version | `encodeAnswer` compares version and checksum. |
+
+Deltas have no model. The restored answer equals the sender's or is dropped, so `leases.pml` and `near_cache.pml` cover it as a fill and a pushed value.

@@ -25,3 +25,24 @@ The flag of a reference to a listing is computed when the referrer is read. Afte
 | Flag every reference | Each miss of a view with an optional reference would cost a probe. |
 | Refuse the redefinition | Adding a join to a referenced view is an ordinary change. |
 | **`install` invalidates each view whose flags change, in the same transaction** | Chosen. It costs one flush of the referrer, beside that of the target. |
+
+## A row that is deleted again during the read
+
+After one probe, a pair of referrer and target was exempt for the rest of the read. So a row that returned and was deleted again after that probe was `null`. The earlier test missed this because no id returned. A writer that alternates one row between two ids showed it, in single runs of 10 s on a loaded machine:
+
+| Writes a second | `null` in the listing, before | After | `null` in a view that refers to a listing, before | After |
+|---|---|---|---|---|
+| 5 | 0 of 2,418 | | 0 of 2,459 | |
+| 18 | 6 of 2,160 | 0 of 1,873 | 3 of 2,199 | 2 of 1,801 |
+| 63 | 18 of 1,674 | 0 of 1,653 | 21 of 1,408 | 21 of 1,696 |
+| 100 to 130 | 10 of 996 | 0 of 793 | 8 of 1,165 | 4 of 822 |
+
+A listing now probes again if the absent row's `validFrom` has risen. That alone would fail every `PRIMARY` read of a page with a permanent `null`, because PostgreSQL reported the head as `validFrom`, and an absent row has no version. So the primary's origin lowers it to the key's fence, from its outbox in memory. With six permanent `null`s and 200 unrelated writes a second, none of 2,020 cached and 273 `PRIMARY` reads failed.
+
+The other direction stays as it was:
+
+| Option | Why not |
+|---|---|
+| Probe again while the referrer's version rises | A page that is edited faster than a probe returns would fail every read, after ten reads of the primary, merely because an optional reference is `null`. |
+| Accept the `null` after three probes | It is rarer, and still not proven. |
+| Compare two listings' answers | Each skips states, so neither shows that the reference existed at the other's state. Only one snapshot of both joins could. |

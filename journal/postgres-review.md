@@ -39,3 +39,30 @@ An origin whose polls of its own server fail, while its rounds succeed, still mi
 So during a stall a new write is either withheld, which stops reads, or handed out without proof. The explicit error after both a stall and a failover stays.
 
 One way remains untried. A write id is now a WAL position, so the successor could verify a copy of the lost batches: each of their writes must be in its outbox, with an id before the timeline's switch. Only the old primary's origin has that copy, and it is often lost with its server. The successor also cannot wait for it, so a lineage would have to grow after its history has begun, which no client or cache node allows.
+
+## Listings, migrations, planned commits and the fallback
+
+Each defect was predicted by reading, and then shown by its test before the fix.
+
+| Defect | Fix | Test |
+|---|---|---|
+| `distinct` dropped the rows that it did not choose, and with them the times at which their aggregates change. A variant whose sale began stayed unlisted until the next write. The random views have aggregates only on the root. | With an aggregate that uses the clock, those rows stay as entries without a key. | `ListingShapeIT.choosesAnotherJoinedRowWhenItsAggregateChangesWithoutWrite` |
+| A migration file with `BEGIN` and `COMMIT` was committed even by `--dry-run`, which dropped a column. The check came afterwards. | The file runs in `EXECUTE`, where the server refuses those commands. Parsing it ourselves could miss a procedure that commits. | `MigrationOptionIT.changesNothingIfMigrationEndsItsTransaction` |
+| A migration renamed an enum label in another view's `where`, because only locked tables counted as altered. | So do those whose fingerprint differs. | `MigrationOptionIT.refusesMigrationThatBreaksViewWithoutLockingItsTable` |
+| A migration's deferred triggers failed the installation. | They run before the script. | `MigrationOptionIT.runsDeferredTriggersOfMigrationWithItsSearchPath` |
+| [A listing's reference was `null`](listing-references.md#a-row-that-is-deleted-again-during-the-read) while its row kept returning. | A further probe | `test_listing_references.py` |
+
+What held:
+
+| Mechanism | Attempt | How |
+|---|---|---|
+| Ancestors, `or` and `distinct` | Cycles, moved subtrees, changed ids, a depth limit, an aggregate on two tables' columns | Ten seeds of `ListingTreeIT`, which is new, because no random test had ancestors |
+| `Sequencer.suspendListing` | A suspension is lost with its round, or a round is skipped after it | Read. The listing stays pending, so the probe fails. The insert changes the idle state. |
+| A listing that is behind | It becomes current between a round's check and its snapshot | Read. Its complete step then began after the call. |
+| `ProbeWindow.findListedPosition` | A ticket has a known position of a lost history | Read. Tickets from before the adoption are discarded. |
+| Planned commits | A row is deleted, inserted again or folded between the condition and the lock; a trigger discards the write; the request id commits concurrently; an asynchronous commit is repeated | Read. Each ends in the general function or waits for a round. |
+| `OuterTransaction` | A query of the planner commits the migration | Read. Each matches the pattern or has no transaction command. A new query of two transactions would not. |
+| `read_values`, `DatabaseFallback` | Another spelling of a key, a page out of range, a cached read after a fallback | Read. |
+| `StreamSubscriber`, `Relay`, `RelayLog` | A silent subscription resumes after a gap; a fork within a batch | Read. Nothing tested the fork, so `RelayLogTest` is new. |
+
+One gap is left because it needs a function with side effects in a domain's `CHECK`: a constraint that is added to a domain does not outdate a plan, which then still counts as free of user code.
