@@ -6,7 +6,7 @@ COPY scripts /opt/fencecache/scripts
 COPY lib /opt/fencecache/lib
 ENV PATH=/opt/fencecache:$PATH
 
-# The JVM start-up cache of the cache nodes becomes part of the image.
+# The JVM start-up cache of the nodes becomes part of the image.
 RUN export FENCECACHE_DATA_DIR=/tmp/cluster \
   && fencecache up --tls --caches 1 --relays 1 --replicas 0 && fencecache down \
   && rm -r /tmp/cluster && chmod -R a+rX /opt/fencecache \

@@ -85,44 +85,37 @@ public final class JvmOptions {
       return createForGateway(config.gateway(), userOptions);
     }
     var options = new ArrayList<>(COMMON);
-    if (role != Role.CACHE) {
-      options.addAll(CONCURRENT_COLLECTOR_OPTIONS);
+    options.addAll(FAST_COMPILATION_OPTIONS);
+    options.addAll(role == Role.CACHE ? listCacheOptions(config) : CONCURRENT_COLLECTOR_OPTIONS);
+    boolean isOrigin = role == Role.PRIMARY_GROUP || role == Role.REPLICA;
+    if (isOrigin) {
+      options.add("-Xmx" + config.storeHeap().byteCount());
+      // Returned memory would have to be faulted in again under load.
+      options.add("-XX:-ZUncommit");
+    } else if (role == Role.RELAY) {
+      options.add("-Xmx1g");
     }
-    switch (role) {
-      case PRIMARY_GROUP, REPLICA -> {
-        options.addAll(FAST_COMPILATION_OPTIONS);
-        options.addAll(STORE_OPTIMIZATION_OPTIONS);
-        options.add("-Xmx" + config.storeHeap().byteCount());
-        // Returned memory would have to be faulted in again under load.
-        options.add("-XX:-ZUncommit");
-      }
-      case GATEWAY -> {}
-      case RELAY -> {
-        options.addAll(FAST_COMPILATION_OPTIONS);
-        options.addAll(List.of("-XX:CompileThresholdScaling=1", "-Xmx1g"));
-      }
-      case CACHE -> {
-        options.addAll(
-            List.of(
-                "-XX:+UseSerialGC",
-                "-Xms64m",
-                // What survives one collection is long-lived; copying it again lengthens pauses.
-                "-XX:MaxTenuringThreshold=1",
-                "-Xmn16m",
-                // A replayed profile keeps each method at the tier that it reached in training.
-                "-XX:+UnlockDiagnosticVMOptions",
-                "-XX:-AOTReplayTraining",
-                // Lower thresholds would spend seconds on compiling start-up code.
-                "-XX:CompileThresholdScaling=1",
-                "-Xmx512m",
-                "-XX:ActiveProcessorCount=1"));
-        options.addAll(FAST_COMPILATION_OPTIONS);
-        options.addAll(AotCache.getOptions(config.tls()));
-        int threadCount = config.computeCacheThreads(Runtime.getRuntime().availableProcessors());
-        options.add("-D" + CACHE_THREADS_PROPERTY + "=" + threadCount);
-      }
+    if (isOrigin && config.postgres() == null) {
+      options.addAll(STORE_OPTIMIZATION_OPTIONS);
+    } else {
+      // Lower thresholds would spend seconds on compiling start-up code.
+      options.add("-XX:CompileThresholdScaling=1");
+      options.addAll(AotCache.getOptions(config.tls(), role));
     }
     options.addAll(userOptions);
     return options;
+  }
+
+  private static List<String> listCacheOptions(ClusterConfig config) {
+    int threadCount = config.computeCacheThreads(Runtime.getRuntime().availableProcessors());
+    return List.of(
+        "-XX:+UseSerialGC",
+        "-Xms64m",
+        // What survives one collection is long-lived; copying it again lengthens pauses.
+        "-XX:MaxTenuringThreshold=1",
+        "-Xmn16m",
+        "-Xmx512m",
+        "-XX:ActiveProcessorCount=1",
+        "-D" + CACHE_THREADS_PROPERTY + "=" + threadCount);
   }
 }

@@ -42,8 +42,8 @@ public final class InProcessServer implements AutoCloseable {
   private final Deployment deployment;
 
   /** Starts the members that pass {@code filter}, and waits until they serve. */
-  InProcessServer(int cacheCount, ClusterConfig.Builder settings, Predicate<MemberConfig> filter) {
-    var topology = new Topology(1, 0, 1, cacheCount, 0);
+  InProcessServer(
+      Topology topology, ClusterConfig.Builder settings, Predicate<MemberConfig> filter) {
     ports = PortReservation.reserve(topology.countPorts());
     try {
       deployment = Deployment.createLocal(directory, topology, settings, ports.getPorts());
@@ -71,7 +71,8 @@ public final class InProcessServer implements AutoCloseable {
    * authentication.
    */
   public static InProcessServer start(ClusterConfig.Builder settings) {
-    return new InProcessServer(1, settings.allowAnonymousLoopbackStore(), _ -> true);
+    return new InProcessServer(
+        new Topology(1, 0, 1, 1, 0), settings.allowAnonymousLoopbackStore(), _ -> true);
   }
 
   /** Returns the {@code host:port} addresses for {@link FenceCacheClient.Builder#seeds}. */

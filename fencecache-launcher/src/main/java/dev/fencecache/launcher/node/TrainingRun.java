@@ -1,7 +1,6 @@
 package dev.fencecache.launcher.node;
 
 import dev.fencecache.client.FenceCacheClient;
-import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;
@@ -9,21 +8,23 @@ import dev.fencecache.launcher.config.ByteSize;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.launcher.config.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Sends typical traffic to a cache node process that records the {@link AotCache}. The client and
- * the other nodes, including the one from which it copies its slots, run in this JVM, because the
- * node would load every recorded class at each start.
+ * Sends typical traffic to the node processes that record the {@link AotCache}. The client and the
+ * other nodes, including the one from which slots are copied, run in this JVM, because a node would
+ * load every recorded class at each start.
  */
 final class TrainingRun {
-  private static final String NODE_ID = MemberConfig.formatId(Role.CACHE, 1);
+  private static final Topology TOPOLOGY = new Topology(1, 0, 2, 2, 0);
+  private static final List<String> NODE_IDS =
+      AotCache.TRAINED_ROLES.stream().map(role -> MemberConfig.formatId(role, 1)).toList();
   private static final int ROW_COUNT = 4000;
   private static final int MAX_READS_PER_ROUND = 24;
   private static final int MAX_VALUE_BYTES = 4096;
@@ -34,25 +35,29 @@ final class TrainingRun {
 
   private TrainingRun() {}
 
-  /** The first argument says whether to use TLS, and the others are the node's JVM options. */
+  /** The first argument says whether to use TLS, and the second is the output files' prefix. */
   public static void main(String[] arguments) throws IOException {
     ClusterConfig.Builder settings =
         ClusterConfig.builder()
             .tls(Boolean.parseBoolean(arguments[0]))
             .cacheMemory(CACHE_MEMORY)
             .cacheThreads(1)
-            .jvmOptions(Map.of(Role.CACHE, List.of(arguments).subList(1, arguments.length)));
-    try (var others = new InProcessServer(2, settings, member -> !member.id().equals(NODE_ID));
+            .jvmOptions(AotCache.createTrainingOptions(arguments[1]));
+    try (var others =
+            new InProcessServer(TOPOLOGY, settings, member -> !NODE_IDS.contains(member.id()));
         var cluster = LocalCluster.open(others.directory, Lifetime.OWNED)) {
       sendRequests(cluster.getDeployment(), ROUND_COUNT / 10);
-      cluster.startNode(NODE_ID);
-      cluster.waitUntilServing(List.of(NODE_ID), InProcessServer.START_TIMEOUT);
+      NODE_IDS.forEach(cluster::startNode);
+      cluster.waitUntilServing(NODE_IDS, InProcessServer.START_TIMEOUT);
       sendRequests(cluster.getDeployment(), ROUND_COUNT);
-      // The node writes the cache while it exits, which can exceed the timeout of stopNode.
-      ProcessHandle process = cluster.findProcess(NODE_ID).orElseThrow();
-      process.destroy();
-      process.onExit().join();
-      Files.copy(cluster.getDirectory().getLogFile(NODE_ID), System.out);
+      // A node writes its cache while it exits, which can exceed the timeout of stopNode.
+      List<ProcessHandle> processes =
+          NODE_IDS.stream().map(nodeId -> cluster.findProcess(nodeId).orElseThrow()).toList();
+      processes.forEach(ProcessHandle::destroy);
+      processes.forEach(process -> process.onExit().join());
+      for (String nodeId : NODE_IDS) {
+        Files.copy(cluster.getDirectory().getLogFile(nodeId), System.out);
+      }
     }
   }
 
