@@ -30,6 +30,7 @@ BEGIN
    INSERT (write_number, write_count, edit_number, folded_number, key)
    VALUES (d.write_number, cardinality(numbers), coalesce(d.edit_number, 0),
            CASE WHEN d.edit_number IS NULL OR row_count = page_size THEN 0 ELSE d.write_number END, d.key);
+  PERFORM fencecache.verify_own_writes();
 END $$;
 
 -- Every transaction that adds writes to write_summary holds this lock.
@@ -111,6 +112,7 @@ BEGIN
      SET write_number = greatest(s.write_number, excluded.write_number),
          write_count = s.write_count + excluded.write_count,
          edit_number = greatest(s.edit_number, excluded.edit_number), folded_number = excluded.folded_number;
+  PERFORM fencecache.verify_own_writes();
 END $$;
 
 -- Returns those of the keys for which the table, or a view's root table, has no row. A key from before

@@ -477,6 +477,7 @@ BEGIN
     has_same_values := index <> ALL (inexact_indexes);
     RETURN NEXT;
   END LOOP;
+  PERFORM fencecache.verify_own_writes();
   -- Only now does a predecessor in the group have its outcome.
   IF is_shared AND fencecache.lacks_predecessor(applied_writes || refused_writes) THEN
     RAISE serialization_failure USING MESSAGE = 'a transaction of the group has a predecessor without an outcome';

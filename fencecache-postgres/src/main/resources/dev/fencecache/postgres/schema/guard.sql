@@ -111,6 +111,29 @@ BEGIN
   RETURN NULL;
 END $$;
 
+CREATE OR REPLACE FUNCTION fencecache.reject_foreign_objects(VARIADIC table_ids regclass[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  foreign_objects CONSTANT text := fencecache.describe_latest_foreign_objects(table_ids::oid[]);
+BEGIN
+  IF foreign_objects IS NOT NULL THEN
+    DISCARD PLANS;  -- As in record_unverified_write.
+    RAISE transaction_rollback USING MESSAGE = format(
+      'objects=[%s] can discard or change the rows of fencecache''s tables; remove them', foreign_objects);
+  END IF;
+END $$;
+
+-- Follows the writes of a commit, a listing's step or the cleanup, and aborts it beside a foreign object.
+CREATE OR REPLACE FUNCTION fencecache.verify_own_writes() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF fencecache.has_foreign_objects(
+       'fencecache.outbox', 'fencecache.key_lock', 'fencecache.write_summary', 'fencecache.request',
+       'fencecache.forgotten_request', 'fencecache.listing', 'fencecache.listing_change',
+       'fencecache.listing_progress', 'fencecache.listing_summary') THEN
+    PERFORM fencecache.reject_foreign_objects(VARIADIC fencecache.list_guarded_tables()::regclass[]);
+  END IF;
+END $$;
+
 -- Returns what recording depends on. A definition survives a dump; row_version also shows a change
 -- that was undone. relhasrules stays set after a rule is dropped.
 CREATE OR REPLACE FUNCTION fencecache.list_schema_objects(function_names name[])

@@ -193,6 +193,8 @@ BEGIN
   END;
   -- The call holds its tables' locks, so a migration that it has seen cannot have been undone.
   PERFORM fencecache.require_tracked_listing(step.key_prefix, planned_id);
+  PERFORM fencecache.verify_own_writes(),
+          fencecache.reject_foreign_objects(format('fencecache.%I', step.refresh_function)::regclass);
 END $$;
 
 -- Waits for the running helpers of a listing, and keeps others from starting until the transaction ends.
@@ -283,6 +285,7 @@ BEGIN
   ELSIF step.state = 'awaited' THEN
     UPDATE fencecache.listing SET state = 'ready' WHERE key_prefix = step.key_prefix AND state = 'awaited';
   END IF;
+  PERFORM fencecache.verify_own_writes();
 END $$;
 
 -- Returns the batch appended with the listings that enter or leave the state current. The caller holds
@@ -356,6 +359,7 @@ CREATE OR REPLACE FUNCTION fencecache.record_view_write(written_key text) RETURN
 BEGIN
   INSERT INTO fencecache.outbox (transaction_id, write_number, write_id, key, is_view)
   VALUES (pg_current_xact_id(), fencecache.get_next_write_number(), fencecache.get_next_write_id(), written_key, true);
+  PERFORM fencecache.verify_own_writes();
 END $$;
 
 -- Records a write of a key of a listing that is not current, and returns the version that it gives the

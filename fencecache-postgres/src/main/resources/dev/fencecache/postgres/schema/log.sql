@@ -136,6 +136,10 @@ BEGIN
     appended := fencecache.assign_history(appended, head, known_history_id, known_position, known_version_base);
   END IF;
   appended := fencecache.maintain_listings(appended);
+  -- A foreign object that has met this round's writes can be dropped before the next round.
+  IF needs_check OR appended.changed_prefixes <> '{}' THEN
+    PERFORM fencecache.detect_schema_change() WHERE NOT fencecache.has_current_digest('schema');
+  END IF;
 
   IF NOT appended.is_every_key THEN
     write_count := (SELECT count(*) FROM fencecache.list_writes(

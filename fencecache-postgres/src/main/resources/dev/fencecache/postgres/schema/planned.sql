@@ -202,5 +202,6 @@ BEGIN
   IF NOT FOUND THEN
     RAISE SQLSTATE '40F01' USING MESSAGE = 'the planned write is refused, or its row or table has changed';
   END IF;
+  PERFORM fencecache.verify_own_writes();
   RETURN NEXT;
 END $$;

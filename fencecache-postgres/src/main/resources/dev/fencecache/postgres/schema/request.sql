@@ -68,7 +68,10 @@ $$;
 
 -- Deletes a chunk of the expired request ids. Returns whether more remain.
 CREATE OR REPLACE FUNCTION fencecache.delete_expired_requests(chunk_size integer) RETURNS boolean
-LANGUAGE sql AS $$
+LANGUAGE plpgsql AS $$
+DECLARE
+  has_more boolean;
+BEGIN
   WITH deleted AS (
     DELETE FROM fencecache.request WHERE ctid = ANY (ARRAY(
       SELECT ctid FROM fencecache.request WHERE expires_at < now() LIMIT chunk_size))
@@ -82,5 +85,7 @@ LANGUAGE sql AS $$
              SELECT coalesce(range_agg(int8range(second, second + 1)), '{}')
                FROM deleted WHERE second IS NOT NULL), 32)
      WHERE EXISTS (TABLE deleted))
-  SELECT count(*) = chunk_size FROM deleted
-$$;
+  SELECT count(*) = chunk_size INTO has_more FROM deleted;
+  PERFORM fencecache.verify_own_writes();
+  RETURN has_more;
+END $$;

@@ -495,6 +495,7 @@ BEGIN
   VALUES (pg_current_xact_id(), fencecache.get_next_write_number(), fencecache.get_next_write_id(),
           cached.key_prefix || primary_key)
   RETURNING write_id INTO result_id;
+  PERFORM fencecache.verify_own_writes();
 END $$;
 
 -- Applies the writes one by one if is_ordered, or else with as few statements as possible. Returns
