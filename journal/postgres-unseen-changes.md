@@ -39,6 +39,10 @@ It runs only when the trigger function is planned, so a row costs what it did. T
 
 With `session_replication_role = replica` no cascade runs. Such a writer above `READ COMMITTED` assumes the worst, and each of its transactions invalidates the table.
 
+### Our own transactions
+
+Restoring A3 raised the question who else writes those tables. A trigger between two rounds could also discard a step's entries or pages, the cleanup's summaries, or change a commit's request id. Each now ends with the same planned check and aborts. A round must go on beside such an object, to report it, so it compares the schema's digest again after its writes. That applies only to rounds that found a change.
+
 A3 is again that of 2121c4d. A program that sets `fencecache.is_own_write` declares itself a node, and nodes do not lie.
 
 ## A migration that a permit's own trigger hides
