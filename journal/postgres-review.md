@@ -50,6 +50,7 @@ Each defect was predicted by reading, and then shown by its test before the fix.
 | A migration file with `BEGIN` and `COMMIT` was committed even by `--dry-run`, which dropped a column. The check came afterwards. | The file runs in `EXECUTE`, where the server refuses those commands. Parsing it ourselves could miss a procedure that commits. | `MigrationOptionIT.changesNothingIfMigrationEndsItsTransaction` |
 | A migration renamed an enum label in another view's `where`, because only locked tables counted as altered. | So do those whose fingerprint differs. | `MigrationOptionIT.refusesMigrationThatBreaksViewWithoutLockingItsTable` |
 | A migration's deferred triggers failed the installation. | They run before the script. | `MigrationOptionIT.runsDeferredTriggersOfMigrationWithItsSearchPath` |
+| `read_values` returned an empty page for a misspelled key with an enum part, where the cache has no such row. | It checks the other parts' spelling too. | `ReadValuesIT.returnsTheSameBytesAsAnOrigin` |
 | [A listing's reference was `null`](listing-references.md#a-row-that-is-deleted-again-during-the-read) while its row kept returning. | A further probe | `test_listing_references.py` |
 
 What held:
@@ -61,8 +62,9 @@ What held:
 | A listing that is behind | It becomes current between a round's check and its snapshot | Read. Its complete step then began after the call. |
 | `ProbeWindow.findListedPosition` | A ticket has a known position of a lost history | Read. Tickets from before the adoption are discarded. |
 | Planned commits | A row is deleted, inserted again or folded between the condition and the lock; a trigger discards the write; the request id commits concurrently; an asynchronous commit is repeated | Read. Each ends in the general function or waits for a round. |
+| The same | Conditional increments of one row, while SQL increments it through updates, a delete and insert, `TRUNCATE`, a rewrite, a disabled trigger and a changed key, with cleanup every 50 ms | One run of 40 s lost none of 470 commits and 423 SQL increments. |
 | `OuterTransaction` | A query of the planner commits the migration | Read. Each matches the pattern or has no transaction command. A new query of two transactions would not. |
-| `read_values`, `DatabaseFallback` | Another spelling of a key, a page out of range, a cached read after a fallback | Read. |
+| `read_values`, `DatabaseFallback` | A page out of range, a cached read after a fallback, a routing `DataSource` | Read. The last gives its default target, which the manual requires to be the primary. |
 | `StreamSubscriber`, `Relay`, `RelayLog` | A silent subscription resumes after a gap; a fork within a batch | Read. Nothing tested the fork, so `RelayLogTest` is new. |
 
-One gap is left because it needs a function with side effects in a domain's `CHECK`: a constraint that is added to a domain does not outdate a plan, which then still counts as free of user code.
+By reading, a constraint that is added to a domain does not outdate a plan, which then still counts as free of user code. Its writes to cached rows are found anyway. Only a `CHECK` that truncates or alters a table could tell, and PostgreSQL itself assumes that a `CHECK` is immutable.

@@ -20,6 +20,7 @@ class ReadValuesIT extends ListingFixture {
       "tagged": {"table": "tag", "list": true, "key": ["name"], "order_by": ["product_id"],
                  "reference": {"page": {"view": "page", "on": ["product_id"]}}, "page_size": 1},
       "mood":   {"table": "tag", "list": true, "key": ["mood"], "order_by": ["product_id"], "columns": ["product_id"]},
+      "moods":  {"table": "tag", "list": true, "key": ["mood", "product_id"], "columns": ["name"], "page_size": 1},
       "menu":   {"table": "seller", "list": true, "key": [], "order_by": ["id"], "columns": ["name"]}
       """;
 
@@ -44,6 +45,7 @@ class ReadValuesIT extends ListingFixture {
         listing:8:1:1|listing:07:1:1|listing:7:1|listing:7:1:1:1|listing:7:1:|listing:
         tagged:50%25%3A it's:1|tagged:50%25%3A it's:2|tagged:50%: it's:1|tagged:new:1|mood:calm|mood:a:b|mood:other
         menu:|menu:1|tag:new:99|tag:50%25%3A it's:42|tag:new|tag:new:99:1
+        moods:calm:42:1|moods:a%3Ab:43:count|moods:other:42:1|moods:calm:042:1|moods:a:b:43:1|moods:calm:1|moods:1
         """
             .lines()
             .flatMap(line -> List.of(line.split("[|]", -1)).stream())

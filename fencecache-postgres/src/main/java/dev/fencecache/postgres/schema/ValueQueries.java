@@ -67,13 +67,17 @@ final class ValueQueries {
   }
 
   /** A key has its one spelling if its values print as the same text. */
-  private static String createKeyTest(KeyColumns key, boolean isPaged) {
-    if (key.names().isEmpty()) {
+  private static String createKeyTest(KeyColumns columns, boolean isPaged) {
+    if (columns.names().isEmpty()) {
       return "p.list_key = ''";
-    } else if (!key.supportsLookup()) {
-      // The query itself compares the text.
-      return "true";
     }
+    // Any text can be an enum label or a citext.
+    var key =
+        new KeyColumns(
+            columns.names(),
+            columns.types().stream()
+                .map(type -> type.supportsLookup() ? type : KeyType.TEXT)
+                .toList());
     return "(SELECT %s = p.list_key COLLATE \"C\" FROM (SELECT %s) t (%s))"
         .formatted(
             isPaged ? key.createPagePrefix("t.") : key.createKeyExpression("", "t."),
