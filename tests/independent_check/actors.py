@@ -8,11 +8,12 @@ from abc import ABC, abstractmethod
 from collections import deque
 from contextlib import suppress
 
+from .applications import HOSTS, WEB_INTERFACES
 from .cluster import BUSY_GATEWAY, DRIVERS, GATEWAYS, Cluster
-from .connections import Connection, JavaConnection
+from .connections import ApplicationConnection, Connection, CookieJar, JavaConnection
 from .postgres import Postgres
-from .record import UNCACHED_PREFIX, Call, Record, Write
-from .values import expand_body, list_derived_keys
+from .record import PACKAGE_INTERFACES, UNCACHED_PREFIX, Call, Record, Write
+from .values import OFFER_IDS, OFFERS_KEY, expand_body, list_derived_keys, list_listing_keys
 
 HOT_KEYS = [f"product:{index}" for index in range(8)]
 COLD_KEYS = [f"product:{index}" for index in range(8, 250)]
@@ -27,6 +28,8 @@ HTTP_ENDPOINTS = [("http", gateway) for gateway in GATEWAYS]
 ALL_ENDPOINTS = JAVA_ENDPOINTS + RESP_ENDPOINTS + HTTP_ENDPOINTS
 # The other gateway keeps the behavior of a client with few reads.
 BUSY_ENDPOINTS = JAVA_ENDPOINTS + [("resp", BUSY_GATEWAY)]
+HOST_ENDPOINTS = [(interface, host) for host in HOSTS for interface in ("resp", "http")]
+WEB_ENDPOINTS = [(interface, host) for host in HOSTS for interface in WEB_INTERFACES]
 
 
 class Actor(ABC):
@@ -126,13 +129,22 @@ class ClientActor(Actor):
             if (is_conditional or connection.interface == "java") and self.random.random() < 0.3:
                 return call
             if connection.has_permits:
-                with suppress(OSError):
-                    call.permit = connection.draw_permit()
+                self.draw_permit(connection, call)
             else:
                 call.request_id = call.transaction_id
             if call.permit or call.request_id:
                 self.resendable_commits.append(call)
                 return call
+        return self.choose_read(connection, key_count)
+
+    @staticmethod
+    def draw_permit(connection: Connection, call: Call) -> None:
+        call.drawn_after = time.monotonic()
+        with suppress(OSError):
+            call.permit = connection.draw_permit()
+        call.drawn_by = time.monotonic()
+
+    def choose_read(self, connection: Connection, key_count: int) -> Call:
         # MGET takes neither options nor a token.
         is_resp = connection.interface == "resp"
         call = self.create_read(self.choose_keys(1 if is_resp and connection.token else key_count))
@@ -146,7 +158,11 @@ class ClientActor(Actor):
         keys = set()
         for key in row_keys:
             is_derived = self.cluster.has_views() and self.random.random() < 0.5
-            keys.add(self.random.choice(list_derived_keys(key) or [key]) if is_derived else key)
+            derived_keys = list_derived_keys(key) + (list_listing_keys(key) if self.cluster.has_listings else [])
+            keys.add(self.random.choice(derived_keys or [key]) if is_derived else key)
+        if self.cluster.has_listings and self.random.random() < 0.04:
+            keys.pop()
+            keys.add(OFFERS_KEY)
         return Call(keys=sorted(keys))
 
     def execute_calls(self, connection: Connection, calls: list[Call]) -> None:
@@ -363,6 +379,164 @@ class SyncActor(ClientActor):
                 self.execute_calls(connection, [call])
 
 
+class DelayedEditActor(ClientActor):
+    """Sends each edit about eight steps after the draw of its permit, while others edit the same rows."""
+
+    mean_delay_s = 0.2
+    pipeline_depths = (1,)
+
+    def create_call(self, connection: Connection) -> Call:
+        call = self.create_commit(1 if connection.interface == "http" else self.random.choice([1, 3]), {})
+        self.draw_permit(connection, call)
+        if call.permit:
+            self.resendable_commits.append(call)
+        if len(self.resendable_commits) < 8:
+            return self.choose_read(connection, 1)
+        return self.resendable_commits.pop(self.random.randrange(8))
+
+
+class WorkerActor(ClientActor):
+    """A worker of one host, which calls the Python or Node package outside any user's session."""
+
+    pipeline_depths = (1,)
+
+    def create_call(self, connection: Connection) -> Call:
+        key_count = self.random.choice([1, 1, 1, 4])
+        if self.random.random() < self.write_share:
+            return self.create_commit(key_count, self.versions)
+        call = self.choose_read(connection, key_count)
+        # A batch takes no options.
+        return call if len(call.keys) == 1 else Call(keys=call.keys)
+
+    def get_history_scope(self, connection: Connection) -> str:
+        # Any pooled connection may be the one that is told of a new history.
+        return ""
+
+
+class BrowserActor(PoolActor, WorkerActor):
+    """A user whose cookies carry the session between the hosts of one web application."""
+
+    pipeline_depths = (1,)
+    write_share = 0.1
+    mean_delay_s = 0.05
+
+    def __init__(
+        self, name: str, record: Record, cluster: Cluster, endpoints: list[Endpoint], postgres: Postgres | None
+    ) -> None:
+        super().__init__(name, record, cluster, endpoints)
+        self.base_name = name
+        self.cookies = CookieJar()
+        self.synced_at: float | None = None
+        self.writer = postgres and SqlActor(f"{name}-writer", record, postgres)
+        if self.writer:
+            self.writer.writes_in_bulk = False
+            self.writer.recent_keys = self.recent_keys
+
+    def is_supported(self) -> bool:
+        return True
+
+    def get_history_scope(self, connection: Connection) -> str:
+        return self.name
+
+    def create_call(self, connection: Connection) -> Call:
+        """A session begins with a POST, which also stands for one that has written in plain SQL."""
+        if not self.cookies.format_header(time.monotonic() + 1):
+            return Call(is_sync=True)
+        if self.writer and self.random.random() < self.write_share:
+            self.writer.run_step()
+            return Call(is_sync=True)
+        return super().create_call(connection)
+
+    def execute_calls(self, connection: Connection, calls: list[Call]) -> None:
+        assert isinstance(connection, ApplicationConnection)
+        connection.cookies, connection.synced_at = self.cookies, self.synced_at
+        super().execute_calls(connection, calls)
+        self.synced_at = connection.synced_at
+        if calls[0].error == "HISTORYCHANGED" and connection.interface in PACKAGE_INTERFACES:
+            self.name = f"{self.base_name}+{self.call_count}"
+
+
+class ReadingBrowserActor(BrowserActor):
+    """Writes only to begin a session, so after 30 s only the token keeps its reads from going backward."""
+
+    write_share = 0
+
+
+class DueTimeActor(Actor):
+    """Schedules one offer at a time. Its start counts as a put, and its end as a delete."""
+
+    # Covers the conversion between the wall clock and the monotonic one.
+    CLOCK_MARGIN_S = 0.05
+
+    def __init__(self, row_id: int, record: Record, postgres: Postgres) -> None:
+        super().__init__(f"DueTimeActor-{row_id}", record)
+        self.row_id = row_id
+        self.postgres = postgres
+        # By call, when the SQL that scheduled it began.
+        self.scheduled_at: dict[Call, float] = {}
+
+    def run_steps(self, stopped: threading.Event) -> None:
+        super().run_steps(stopped)
+        # A time falls due in whichever history has its row, so the outcome near a change is unknown.
+        for call, scheduled_at in self.scheduled_at.items():
+            if any(c.retained_before <= call.end and scheduled_at <= c.end for c in self.record.history_changes):
+                call.error = "INDETERMINATE"
+
+    def run_step(self) -> None:
+        self.transaction_count += 1
+        body = f"{self.name}.{self.transaction_count}"
+        start = time.monotonic()
+        clock_offset_s = time.time() - start
+        starts_at = start + self.random.uniform(0, 7)
+        ends_at = starts_at + self.random.uniform(1, 7)
+        sql = (f"UPDATE offer SET body = '{body}', starts_at = to_timestamp({starts_at + clock_offset_s}),"
+               f" ends_at = to_timestamp({ends_at + clock_offset_s}) WHERE id = {self.row_id}")
+        error = None
+        try:
+            self.postgres.run_sql(self.postgres.primary, sql, "shop")
+        except subprocess.SubprocessError:
+            error = "INDETERMINATE"
+        committed_by = time.monotonic()
+        for name, due_at, value in (("start", starts_at, body), ("end", ends_at, None)):
+            call = Call(
+                writes=[Write(f"offer:{self.row_id}", value)], transaction_id=f"{body}.{name}", interface="sql",
+                start=due_at - self.CLOCK_MARGIN_S, end=max(due_at, committed_by) + self.CLOCK_MARGIN_S, error=error)
+            self.record_call(call)
+            self.scheduled_at[call] = start
+        time.sleep(max(0, call.end - time.monotonic()))
+
+
+def list_endpoints(cluster: Cluster) -> list[Endpoint]:
+    return ALL_ENDPOINTS + (HOST_ENDPOINTS + WEB_ENDPOINTS if cluster.has_applications else [])
+
+
+def create_application_actors(record: Record, cluster: Cluster, postgres: Postgres | None) -> list[Actor]:
+    kinds: list[tuple[type[ClientActor], list[Endpoint]]] = [
+        *((ClientActor, [endpoint]) for endpoint in HOST_ENDPOINTS),
+        *((CachedReadActor, [("resp", host)]) for host in HOSTS),
+        *((ReconnectingActor, [("resp", host), ("http", host)]) for host in HOSTS),
+        (BackgroundLoadActor, HOST_ENDPOINTS[:1]),
+        (TokenActor, HOST_ENDPOINTS),
+        (TokenActor, HOST_ENDPOINTS + JAVA_ENDPOINTS),
+        *((WorkerActor, [endpoint]) for endpoint in zip(PACKAGE_INTERFACES, HOSTS)),
+        (DelayedEditActor, JAVA_ENDPOINTS),
+        (DelayedEditActor, RESP_ENDPOINTS),
+        (DelayedEditActor, [("http", process) for process in HOSTS + GATEWAYS]),
+    ]
+    actors: list[Actor] = [
+        kind(f"{kind.__name__}-host-{index}", record, cluster, endpoints)
+        for index, (kind, endpoints) in enumerate(kinds)
+    ]
+    actors += [
+        kind(f"{kind.__name__}-{interface}", record, cluster, [(interface, host) for host in HOSTS], postgres)
+        for kind in (BrowserActor, ReadingBrowserActor)
+        for interface in WEB_INTERFACES
+    ]
+    if postgres:
+        actors.append(SyncActor("SyncActor-host", record, cluster, HOST_ENDPOINTS[0], postgres))
+    return actors
+
+
 def create_actors(record: Record, cluster: Cluster, postgres: Postgres | None) -> list[Actor]:
     kinds: list[tuple[type[ClientActor], list[Endpoint]]] = [
         *((ClientActor, [endpoint]) for endpoint in ALL_ENDPOINTS),
@@ -389,4 +563,8 @@ def create_actors(record: Record, cluster: Cluster, postgres: Postgres | None) -
             SyncActor(f"SyncActor-{index}", record, cluster, endpoint, postgres)
             for index, endpoint in enumerate(BUSY_ENDPOINTS + HTTP_ENDPOINTS[1:2])
         ]
+    if postgres and cluster.has_listings:
+        actors += [DueTimeActor(row_id, record, postgres) for row_id in OFFER_IDS]
+    if cluster.has_applications:
+        actors += create_application_actors(record, cluster, postgres)
     return actors

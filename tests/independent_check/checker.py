@@ -6,14 +6,15 @@ and a reported age is only a claim to check.
 """
 
 import math
+from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import permutations
 
 from .histories import assign_histories
-from .record import STALENESS_BOUND_S, Answer, Call, Record, Violation, Write
-from .states import REFUSALS, Floor, FloorTimeline, History, State, is_refused
-from .values import list_derived_keys
+from .record import REFUSALS, STALENESS_BOUND_S, Answer, Call, Record, Violation, Write
+from .states import Floor, FloorTimeline, History, State, is_refused
+from .values import list_derived_keys, list_listing_keys
 
 READ_ERRORS = {None, "OVERLOADED", "UNAVAILABLE", "HISTORYCHANGED", "DISCONNECTED"}
 COMMIT_ERRORS = READ_ERRORS | REFUSALS | {"INDETERMINATE"}
@@ -28,6 +29,25 @@ def list_sessions(call: Call) -> list[tuple[str, float, float]]:
     if call.shared_session:
         sessions.append((call.shared_session, call.start, call.end))
     return sessions
+
+
+def get_earliest_order(state: State) -> float:
+    """An edit is ordered by the draw of its permit, or without one by its commit."""
+    call = state.transaction.attempts[0]
+    return call.start if call.drawn_after is None else call.drawn_after
+
+
+def get_lowest_floor(states: list[State]) -> Floor:
+    """An answer such as "no such row" can reflect several states, so only the earliest is binding."""
+    if not states:
+        return Floor()
+    starts, versions = zip(*(state.get_floor() for state in states))
+    return Floor(min(starts), min(versions))
+
+
+def is_certain_edit(state: State) -> bool:
+    """SQL that deletes an absent row changes nothing, and supersedes no permit."""
+    return state.body is not None or state.transaction.attempts[0].interface != "sql"
 
 
 class Checker:
@@ -53,6 +73,7 @@ class Checker:
             calls.sort(key=lambda call: call.end)
             self.apply_replies(histories[-1], calls)
             self.check_writes(histories[-1])
+            self.check_permits(histories[-1])
             self.check_sessions(histories[-1], calls)
             self.check_sessions_near_change(histories[-1], index)
         self.check_unique_versions()
@@ -81,14 +102,14 @@ class Checker:
                 attempts_by_id[call.transaction_id].append(call)
         for attempts in attempts_by_id.values():
             if not is_refused(attempts):
-                history.add_transaction([call for call in attempts if call.error not in REFUSALS])
+                history.add_transaction([call for call in attempts if not call.is_refused()])
         return history
 
     def check_survival(self, history: History, call: Call) -> bool:
         """Returns whether `history` can have all that a call of an earlier one wrote and read."""
         holds = all(
             (call.transaction_id, write.key) in history.states for write in call.writes
-        ) and all(history.find_states(answer.key, answer.body, call.end) for answer in call.answers)
+        ) and all(history.find_answer_states(answer, call.end) for answer in call.answers)
         self.check_promise(
             "history_change_reported", holds, call, "was lost, and its session got no error"
         )
@@ -157,6 +178,21 @@ class Checker:
                     holds = self.could_meet_condition(history, write, state, floor)
                     self.check_promise("condition_holds", holds, call, write)
 
+    def check_permits(self, history: History) -> None:
+        """No edit commits under a permit after a later edit of its row."""
+        for key, states in history.states_by_key.items():
+            committed = [
+                state for state in states
+                if history.start < state.transaction.start and state.transaction.committed_by < math.inf
+            ]
+            edits = sorted(filter(is_certain_edit, committed), key=get_earliest_order)
+            for state in committed:
+                call = state.transaction.attempts[0]
+                for later in edits[bisect_right(edits, call.drawn_by, key=get_earliest_order):]:
+                    if later is not state and later.transaction.start < state.transaction.committed_by:
+                        holds = later.meets_floor(state.get_floor())
+                        self.check_promise("later_edit_is_kept", holds, call, key, "reverted", later.body)
+
     @staticmethod
     def could_meet_condition(history: History, write: Write, state: State, floor: Floor) -> bool:
         """Returns whether the state just before `state` can have had the expected version."""
@@ -181,21 +217,27 @@ class Checker:
     def check_sessions(self, history: History, calls: list[Call]) -> None:
         timelines: SessionTimelines = defaultdict(FloorTimeline)
         for call in calls:
-            floors = [
-                ("read_your_writes", *written) for written in self.list_commit_floors(history, call)
-            ] + [
-                (
-                    "monotonic_reads",
-                    answer.key,
-                    answer.derived_key,
-                    self.check_answer(history, timelines, call, answer),
-                )
-                for answer in call.answers
+            answer_states = [(answer, self.check_answer(history, timelines, call, answer)) for answer in call.answers]
+            floors = [("read_your_writes", *written) for written in self.list_commit_floors(history, call)] + [
+                ("monotonic_reads", answer.key, answer.derived_key, get_lowest_floor(states))
+                for answer, states in answer_states
             ]
             for promise, key, derived_key, floor in floors:
                 for session, _, end in list_sessions(call):
                     timelines[promise, session, key, derived_key].add_floor(end, floor)
             self.check_view_snapshots(history, call)
+            self.check_counts_of_rows(call, answer_states)
+
+    def check_counts_of_rows(self, call: Call, answer_states: list[tuple[Answer, list[State]]]) -> None:
+        """A count lies between the rows that exist in every admissible state and those that exist in any."""
+        presences: dict[tuple[str, int], dict[str, set[bool]]] = defaultdict(dict)
+        for answer, states in answer_states:
+            if answer.row_count is not None:
+                presences[answer.derived_key, answer.row_count][answer.key] = {s.body is not None for s in states}
+        for (derived_key, row_count), rows in presences.items():
+            lowest, highest = sum(map(all, rows.values())), sum(map(any, rows.values()))
+            self.check_promise(
+                "count_matches_rows", lowest <= row_count <= highest, call, derived_key, row_count, lowest, highest)
 
     def list_commit_floors(self, history: History, call: Call) -> list[tuple[str, str, Floor]]:
         """Returns a floor for each row that `call` wrote, and for each key that shows it."""
@@ -215,7 +257,7 @@ class Checker:
         has a new body, a page's own key has only the ids of its rows, and a delete of an absent row
         changes nothing.
         """
-        derived_keys = list_derived_keys(key)
+        derived_keys = list_derived_keys(key) + list_listing_keys(key)
         if call.start < self.record.upgraded_at and history.could_keep_presence(key, state):
             return [name for name in derived_keys if state.body and not name.startswith("page:")]
         return derived_keys
@@ -228,7 +270,7 @@ class Checker:
             for state in history.find_states(shown.key, shown.body, call.end):
                 transaction_id = state.transaction.attempts[0].transaction_id
                 if written := history.states.get((transaction_id, other.key)):
-                    states = history.find_states(other.key, other.body, call.end)
+                    states = history.find_answer_states(other, call.end)
                     holds = any(state.meets_floor(written.get_floor()) for state in states)
                     self.check_promise("view_is_snapshot", holds, call, shown, other)
 
@@ -247,7 +289,7 @@ class Checker:
                 floor = floors[name]
                 states = [
                     state
-                    for state in history.find_states(answer.key, answer.body, call.end)
+                    for state in history.find_answer_states(answer, call.end)
                     # A resend can commit a lost transaction again.
                     if state.meets_floor(floor) or len(state.transaction.attempts) > 1
                 ]
@@ -287,12 +329,12 @@ class Checker:
 
     def check_answer(
         self, history: History, timelines: SessionTimelines, call: Call, answer: Answer
-    ) -> Floor:
-        """Returns the floor that the answer sets for later reads of its sessions."""
-        states = history.find_states(answer.key, answer.body, call.end)
+    ) -> list[State]:
+        """Returns the states that the answer can reflect and that keep the promises."""
+        states = history.find_answer_states(answer, call.end)
         self.check_promise("answer_is_committed", bool(states), call, answer)
         if not states:
-            return Floor()
+            return []
         if (
             answer.body is not None
             and (writer := states[0].transaction.attempts[0]).actor == call.actor
@@ -310,9 +352,7 @@ class Checker:
                 self.check_promise(promise, bool(remaining), call, answer, "is older than", floor)
             states = remaining or states
         self.measure_staleness(history.commit_timelines[answer.key], call, states)
-        # "No such row" can reflect any of several deletes, so only the earliest is binding.
-        starts, versions = zip(*(state.get_floor() for state in states))
-        return Floor(min(starts), min(versions))
+        return states
 
     def measure_staleness(self, timeline: FloorTimeline, call: Call, states: list[State]) -> None:
         replaced_at = max(timeline.find_exclusion_time(state) for state in states)
@@ -322,13 +362,11 @@ class Checker:
     def check_ambiguous_read(self, call: Call, histories: list[History]) -> None:
         """Checks a read close to a history change, which must be right in one of the histories."""
         for answer in call.answers:
+            floors = [self.list_time_floors(history, call, answer) for history in histories]
             holds = any(
-                all(
-                    state.meets_floor(floor)
-                    for _, floor in self.list_time_floors(history, call, answer)
-                )
-                for history in histories
-                for state in history.find_states(answer.key, answer.body, call.end)
+                all(state.meets_floor(floor) for _, floor in history_floors)
+                for history, history_floors in zip(histories, floors)
+                for state in history.find_answer_states(answer, call.end)
             )
             self.check_promise("fresh_in_either_history", holds, call, answer)
 

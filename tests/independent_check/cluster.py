@@ -13,6 +13,7 @@ from typing import Any
 import harness
 from harness import find_free_port, wait_until
 
+from .applications import HOSTS, ApplicationHost, build_applications
 from .connections import HOST, Connection, HttpConnection, JavaConnection, RespConnection
 from .record import UNCACHED_PREFIX
 
@@ -34,6 +35,9 @@ def find_zone(process: str) -> str:
 class Cluster:
     def __init__(self, directory: Path, settings: dict[str, Any], has_zones: bool = False) -> None:
         self.has_zones = has_zones
+        self.has_applications = False
+        self.has_listings = False
+        self.hosts: dict[str, ApplicationHost] = {}
         self.directory = directory
         self.settings = settings
         self.checkout = PROJECT_DIRECTORY
@@ -78,37 +82,58 @@ class Cluster:
     def read_credential(self, name: str) -> str:
         return self.get_launcher().read_credential(name)
 
+    def list_seeds(self) -> list[str]:
+        return [f"{HOST}:{self.nodes[node_id]['port']}" for node_id in self.list_nodes("cache")]
+
+    def create_environment(self, process: str) -> dict[str, str]:
+        return os.environ | ({"FENCECACHE_ZONE": find_zone(process)} if self.has_zones else {})
+
+    def start_hosts(self) -> None:
+        build_directory = self.directory / "applications"
+        build_applications(build_directory, self.checkout / DRIVER_SOURCE)
+        secrets_directory = self.secrets_directory if self.tls_context else None
+        for name in HOSTS:
+            self.hosts[name] = ApplicationHost(
+                self.directory / name, build_directory, self.list_seeds(), secrets_directory,
+                self.create_environment(name))
+            self.hosts[name].start_processes()
+        for host in self.hosts.values():
+            host.wait_until_serving()
+
     def start_driver(self, name: str) -> None:
         self.driver_ports[name] = find_free_port()
-        seeds = [f"{HOST}:{self.nodes[node_id]['port']}" for node_id in self.list_nodes("cache")]
         java_home = os.environ.get("CLIENT_JAVA_HOME", os.environ["JAVA_HOME"])
         java = [f"{java_home}/bin/java", "-Xmx256m", "-XX:+UseSerialGC"]
         if self.tls_context:
             java.append(f"-Dsecrets.directory={self.secrets_directory}")
-        arguments = [str(self.driver_ports[name]), name, str(NEAR_CACHE_BYTES[name]), *seeds]
+        arguments = [str(self.driver_ports[name]), name, str(NEAR_CACHE_BYTES[name]), *self.list_seeds()]
         source = self.checkout / DRIVER_SOURCE
         with (self.data_directory / "logs" / f"{name}.log").open("ab") as log:
             self.drivers[name] = subprocess.Popen(
-                [*java, str(source), *arguments], stdout=log, stderr=log,
-                env=os.environ | ({"FENCECACHE_ZONE": find_zone(name)} if self.has_zones else {}),
-            )
+                [*java, str(source), *arguments], stdout=log, stderr=log, env=self.create_environment(name))
         wait_until(lambda: self.open_connection("java", name), f"driver={name}")
 
     def stop_processes(self) -> None:
         for driver in self.drivers.values():
             driver.kill()
             driver.wait()
+        for host in self.hosts.values():
+            host.send_signal(signal.SIGKILL)
         self.get_launcher().stop_nodes()
+        shutil.rmtree(self.directory / "applications", ignore_errors=True)
         shutil.rmtree(self.data_directory / "nodes", ignore_errors=True)
 
     def list_nodes(self, role: str) -> list[str]:
         return [node_id for node_id, node in self.nodes.items() if node["role"] == role]
 
     def open_connection(self, interface: str, process: str) -> Connection:
+        if process in self.hosts:
+            return self.hosts[process].open_connection(interface)
         if interface == "java":
             return JavaConnection(process, self.driver_ports[process])
         port = self.nodes[process][f"{interface}_port"]
-        connection = (RespConnection if interface == "resp" else HttpConnection)(process, port)
+        connection: RespConnection | HttpConnection
+        connection = RespConnection(process, port) if interface == "resp" else HttpConnection(process, port)
         if self.tls_context:
             connection.start_tls(self.tls_context)
             connection.present_credential(self.read_credential("commit"))
@@ -126,6 +151,8 @@ class Cluster:
     def send_signal(self, process: str, signal_number: signal.Signals) -> None:
         if process in self.drivers:
             self.drivers[process].send_signal(signal_number)
+        elif process in self.hosts:
+            self.hosts[process].send_signal(signal_number)
         else:
             os.kill(self.nodes[process]["pid"], signal_number)
 

@@ -3,20 +3,30 @@
 import base64
 import http.client
 import json
+import math
 import socket
 import ssl
 import time
+import urllib.parse
 from abc import ABC, abstractmethod
 from itertools import chain
+from pathlib import Path
 from typing import Any
 
-from .record import Call, Write
+from .record import PACKAGE_INTERFACES, Call, Write
 from .values import decode_answers, encode_value
 
 HOST = "127.0.0.1"
 # Longer than the longest pause.
 SOCKET_TIMEOUT_S = 110
-JAVA_ERROR_CODES = {
+DRIVER_ERROR_CODES = {
+    "ConflictError": "CONFLICT",
+    "HistoryChangedError": "HISTORYCHANGED",
+    "IndeterminateError": "INDETERMINATE",
+    "OverloadedError": "OVERLOADED",
+    "PermitExpiredError": "EXPIRED",
+    "SupersededError": "SUPERSEDED",
+    "UnavailableError": "UNAVAILABLE",
     "CommitOutcomeUnknownException": "INDETERMINATE",
     "FreshnessUnprovenException": "UNAVAILABLE",
     "HistoryChangedException": "HISTORYCHANGED",
@@ -28,12 +38,54 @@ JAVA_ERROR_CODES = {
 }
 
 
+def connect_socket(address: int | Path) -> socket.socket:
+    """Connects to a loopback port or a Unix socket."""
+    if isinstance(address, int):
+        connection = socket.create_connection((HOST, address), SOCKET_TIMEOUT_S)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        return connection
+    connection = socket.socket(socket.AF_UNIX)
+    connection.settimeout(SOCKET_TIMEOUT_S)
+    connection.connect(str(address))
+    return connection
+
+
+def format_driver_request(call: Call) -> str:
+    words: list[object]
+    if call.is_sync:
+        words = ["OBSERVE_COMMITS"]
+    elif call.keys:
+        words = ["READ", "PRIMARY" if call.primary else call.max_staleness_ms, *call.keys]
+    else:
+        words = ["COMMIT", call.permit or call.request_id]
+        for write in call.writes:
+            value = write.body and encode_value(write.key, write.body)
+            words += [write.key, value, write.expected_version]
+    return " ".join("-" if word is None else str(word) for word in words)
+
+
+def parse_driver_reply(call: Call, reply: str) -> None:
+    """A read's result is a value in Base64, and optionally a version and an age in nanoseconds."""
+    for index, result in enumerate(reply.split("\t")):
+        if result.startswith("!"):
+            if call.error != "HISTORYCHANGED":
+                name, _, call.message = result[1:].partition(" ")
+                call.error = DRIVER_ERROR_CODES.get(name, name)
+        elif call.writes:
+            call.versions.append(int(result))
+        elif call.keys:
+            text, *numbers = result.split(" ")
+            value = None if text == "-" else base64.b64decode(text)
+            version, age_s = (int(numbers[0]), int(numbers[1]) / 1e9) if numbers else (None, None)
+            call.answers += decode_answers(call.keys[index], value, version, age_s)
+
+
 class Connection(ABC):
     """If `token` is not None, calls carry it."""
 
     interface: str
 
-    def __init__(self, process: str, port: int) -> None:
+    def __init__(self, process: str, address: int | Path) -> None:
         self.process = process
         self.shared_session: str | None = process
         self.opened_at: float | None = time.monotonic()
@@ -41,8 +93,7 @@ class Connection(ABC):
         self.token: str | None = None
         self.has_permits = True
         self.synced_at: float | None = None
-        self.socket = socket.create_connection((HOST, port), SOCKET_TIMEOUT_S)
-        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.socket = connect_socket(address)
         self.reader = self.socket.makefile("rb")
 
     def start_tls(self, context: ssl.SSLContext) -> None:
@@ -137,31 +188,10 @@ class JavaConnection(Connection):
         return self.execute_request("EXPORT_TOKEN")
 
     def encode_call(self, call: Call) -> str:
-        words: list[object]
-        if call.is_sync:
-            words = ["OBSERVE_COMMITS"]
-        elif call.keys:
-            words = ["READ", "PRIMARY" if call.primary else call.max_staleness_ms, *call.keys]
-        else:
-            words = ["COMMIT", call.permit or call.request_id]
-            for write in call.writes:
-                value = write.body and encode_value(write.key, write.body)
-                words += [write.key, value, write.expected_version]
-        return " ".join("-" if word is None else str(word) for word in words) + "\n"
+        return format_driver_request(call) + "\n"
 
     def receive_reply(self, call: Call) -> None:
-        for index, result in enumerate(self.read_line().split("\t")):
-            if result.startswith("!"):
-                if call.error != "HISTORYCHANGED":
-                    name, _, call.message = result[1:].partition(" ")
-                    call.error = JAVA_ERROR_CODES.get(name, name)
-            elif call.writes:
-                call.versions.append(int(result))
-            elif call.keys:
-                text, version, age_nanos = result.split(" ")
-                value = None if text == "-" else base64.b64decode(text)
-                age_s = int(age_nanos) / 1e9
-                call.answers += decode_answers(call.keys[index], value, int(version), age_s)
+        parse_driver_reply(call, self.read_line())
 
 
 class RespError(str):
@@ -347,3 +377,55 @@ class HttpConnection(Connection):
             call.answers += decode_answers(key, value, result.get("version"), age_s)
         elif call.error != "HISTORYCHANGED":
             call.error, call.message = result["error"], result["message"]
+
+
+class CookieJar:
+    """A browser's cookies for one host name."""
+
+    def __init__(self) -> None:
+        # By name, the value and the time of its expiry.
+        self.cookies: dict[str, tuple[str, float]] = {}
+
+    def store_cookie(self, header: str) -> None:
+        assignment, *attributes = header.split("; ")
+        name, _, value = assignment.partition("=")
+        max_ages_s = [float(text.partition("=")[2]) for text in attributes if text.lower().startswith("max-age=")]
+        self.cookies[name] = value, time.monotonic() + min(max_ages_s, default=math.inf)
+
+    def format_header(self, time_s: float) -> str:
+        return "; ".join(f"{name}={value}" for name, (value, expiry_s) in self.cookies.items() if expiry_s > time_s)
+
+
+class ApplicationConnection(HttpConnection):
+    """Sends the driver's requests to a web application, as the user of `cookies` or else outside any user's session."""
+
+    def __init__(self, interface: str, process: str, port: int) -> None:
+        self.interface = interface
+        super().__init__(process, port)
+        self.opened_at = None
+        self.cookies: CookieJar | None = None
+        if interface not in PACKAGE_INTERFACES:
+            self.shared_session = None
+
+    def draw_permit(self) -> str | None:
+        raise NotImplementedError(f"interface={self.interface} draws its permits itself")
+
+    def encode_call(self, call: Call) -> str:
+        path = "/user" if self.cookies else "/process"
+        headers: dict[str, object] = {"Content-Type": "text/plain"}
+        if self.cookies and (cookie_header := self.cookies.format_header(time.monotonic())):
+            headers["Cookie"] = cookie_header
+        request = format_driver_request(call)
+        if call.keys:
+            return self.encode_request(f"GET {path}?request={urllib.parse.quote(request)}", headers, "")
+        return self.encode_request(f"POST {path}", headers, request)
+
+    def receive_reply(self, call: Call) -> None:
+        status, headers, content = self.read_response()
+        for header in headers.get_all("Set-Cookie", []):
+            if self.cookies:
+                self.cookies.store_cookie(header)
+        is_expected = status == 200 or content.startswith(b"!")
+        parse_driver_reply(call, content.decode() if is_expected else f"!HTTP_{status} {content!r}")
+        if headers["Connection"] == "close":
+            self.close()

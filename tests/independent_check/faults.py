@@ -6,13 +6,14 @@ import shutil
 import signal
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 
 from . import postgres_restores
 from harness import wait_until
 
 from .cluster import BUSY_GATEWAY, DRIVERS, GATEWAYS, ZONES, Cluster, find_zone
+from .patroni import PatroniPostgres
 from .postgres import Postgres
 from .record import Call, HistoryChange, Interval, Record
 
@@ -37,6 +38,7 @@ class FaultInjector:
         self.relays = cluster.list_nodes("relay")
         self.caches = cluster.list_nodes("cache")
         self.servers = self.origins + self.relays + self.caches
+        self.hosts = list(cluster.hosts)
 
     def list_phases(self, postgres: Postgres | None) -> Phases:
         find_primary = self.cluster.find_primary
@@ -67,6 +69,8 @@ class FaultInjector:
                 "isolate_zones": lambda: self.disturb_each_zone(self.isolate_processes),
                 "drain_zones": self.drain_zones,
             }
+        if self.hosts:
+            phases["replace_host_gateways"] = self.replace_host_gateways
         if postgres is None:
             return {
                 "install_snapshot": self.install_snapshot,
@@ -79,7 +83,10 @@ class FaultInjector:
                 "restore_backup": lambda: self.change_history(self.restore_backup),
                 "copy_files_back": lambda: self.change_history(self.copy_files_back),
             }
-        return phases | {
+        return phases | self.list_postgres_phases(postgres)
+
+    def list_postgres_phases(self, postgres: Postgres) -> Phases:
+        return {
             "crash_standby": lambda: postgres.restart_server("standby", "immediate"),
             "lose_standby": lambda: self.lose_standby(postgres),
             "restart_postgres": lambda: postgres.restart_server("primary", "fast"),
@@ -114,6 +121,51 @@ class FaultInjector:
             ),
         }
 
+    def list_patroni_phases(self, postgres: PatroniPostgres) -> Phases:
+        def replace_leader(inject_fault: Callable[[], object], repair: Callable[[], object] = lambda: None) -> None:
+            self.change_history(partial(postgres.replace_leader, inject_fault))
+            repair()
+            postgres.wait_for_standbys()
+
+        def disconnect_leader() -> None:
+            host = postgres.get_leader_host()
+            replace_leader(host.disconnect, host.reconnect)
+
+        def lose_leader_and_zone() -> None:
+            """The leader's host and the nodes of its zone go silent together."""
+            host = postgres.get_leader_host()
+            processes = self.list_zone_processes(ZONES[host.number - 1])
+            with self.keep_paused(processes):
+                self.change_history(partial(postgres.replace_leader, host.power_off))
+                for process in processes:
+                    self.cluster.send_signal(process, signal.SIGKILL)
+            postgres.restart_host(host)
+            self.restart_processes(processes)
+            postgres.wait_for_standbys()
+
+        def lose_synchronous_standby() -> None:
+            host = postgres.patroni.wait_for_synchronous_standby()
+            host.power_off()
+            time.sleep(FAULT_DURATION_S)
+            postgres.restart_host(host)
+            postgres.wait_for_standbys()
+
+        return {
+            "no_fault": self.wait_for_busy_clients,
+            "switch_leader": lambda: replace_leader(postgres.patroni.switch_leader),
+            "lose_synchronous_standby": lose_synchronous_standby,
+            "lose_leader_and_zone": lose_leader_and_zone,
+            "disconnect_leader": disconnect_leader,
+        }
+
+    def replace_host_gateways(self) -> None:
+        """The caches lag, so a successor that forgot its host's session would return older rows."""
+        with self.inject_faults({node: {"outbox_records_per_second": 3} for node in self.origins}):
+            for signal_number in (signal.SIGTERM, signal.SIGKILL):
+                for host in self.cluster.hosts.values():
+                    host.replace_gateway(signal_number)
+                    time.sleep(2)
+
     def wait_for_busy_clients(self) -> None:
         """Fails unless the load reaches the mechanisms that only a busy client uses."""
         time.sleep(3)
@@ -127,7 +179,7 @@ class FaultInjector:
 
     def choose_one_per_role(self) -> list[str]:
         roles = [self.replicas, self.relays, self.caches, GATEWAYS, DRIVERS]
-        return [random.choice(processes) for processes in roles]
+        return [random.choice(processes) for processes in [*roles, self.hosts] if processes]
 
     @contextmanager
     def inject_faults(self, faults: dict[str, dict[str, object]]) -> Iterator[None]:
@@ -141,13 +193,20 @@ class FaultInjector:
         for process in processes:
             self.cluster.send_signal(process, signal.SIGKILL)
         time.sleep(2)
-        node_ids = [process for process in processes if process not in DRIVERS]
         if wipe:
-            for node_id in node_ids:
+            for node_id in processes:
                 shutil.rmtree(self.cluster.data_directory / "nodes" / node_id)
-        self.cluster.run_command("start", *node_ids)
+        self.restart_processes(processes)
+
+    def restart_processes(self, processes: list[str]) -> None:
+        self.cluster.run_command("start", *(process for process in processes if process in self.cluster.nodes))
+        hosts = [host for name, host in self.cluster.hosts.items() if name in processes]
+        for host in hosts:
+            host.start_processes()
         for driver in set(processes) & set(DRIVERS):
             self.cluster.start_driver(driver)
+        for host in hosts:
+            host.wait_until_serving()
 
     def pause_processes(self, processes: list[str], duration_s: float = FAULT_DURATION_S) -> None:
         with self.keep_paused(processes):
@@ -162,13 +221,17 @@ class FaultInjector:
             yield
         finally:
             for process in processes:
-                self.cluster.send_signal(process, signal.SIGCONT)
+                with suppress(ProcessLookupError):
+                    self.cluster.send_signal(process, signal.SIGCONT)
                 self.record.pauses.append(Interval(process, start, time.monotonic()))
 
     def disturb_each_zone(self, inject_fault: Callable[[list[str]], None]) -> None:
         for zone in ZONES:
-            inject_fault([process for process in self.servers + READERS if find_zone(process) == zone])
+            inject_fault(self.list_zone_processes(zone))
             time.sleep(3)
+
+    def list_zone_processes(self, zone: str) -> list[str]:
+        return [process for process in self.servers + READERS + self.hosts if find_zone(process) == zone]
 
     def lose_hosts(self, processes: list[str]) -> None:
         """The processes go silent without a connection reset, and then start anew."""
@@ -308,9 +371,11 @@ class FaultInjector:
             self.cluster.run_command("member", action, node_id)
 
     def create_partition(self, side: list[str]) -> dict[str, dict[str, object]]:
-        others = [process for process in self.servers + READERS if process not in side]
+        """Of an application host, it separates only the gateway."""
+        peer_ids = {process: process for process in self.servers + READERS}
+        peer_ids |= {name: host.read_gateway_id() for name, host in self.cluster.hosts.items()}
         return {
-            node_id: {"blocked_peer_ids": others if node_id in side else side}
+            node_id: {"blocked_peer_ids": [peer_ids[peer] for peer in peer_ids if (peer in side) != (node_id in side)]}
             for node_id in self.cluster.nodes
         }
 
@@ -321,7 +386,7 @@ class FaultInjector:
     def isolate_readers_and_step_clocks(self) -> None:
         """Leaves readers with only stale caches, and then sets their wall clocks back."""
         node_ids = ["gateway-1", "cache-1", "cache-2"]
-        faults = self.create_partition(node_ids + DRIVERS)
+        faults = self.create_partition(node_ids + DRIVERS + self.hosts[:1])
         with self.inject_faults(faults):
             time.sleep(2)
             for node_id in node_ids:

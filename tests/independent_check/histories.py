@@ -99,6 +99,9 @@ def narrow_histories(
                 for index, change in enumerate(changes)
                 if index >= min_index and change.retained_before < change.start <= call.end
             ]
+            # The error can be the connection's own, and the session then continues as another actor.
+            if call.has_unknown_connection() and any(c.retained_before < c.start <= call.end for c in changes):
+                continue
             if not lossy_indexes:
                 detail = f"no commit has been lost since history={min_index}"
                 violations.append(Violation("history_change_reported_once", call, detail))

@@ -82,7 +82,7 @@ class CommonChecks(InterfaceCase):
             for _ in range(30):
                 for key in keys[:2]:
                     self.commit_body(key, "v1")
-                counts = executor.map(lambda client: client.execute_command("DEL", *keys), clients)
+                counts = executor.map(lambda client: int(client.execute_command("DEL", *keys)), clients)
                 self.assertEqual(sorted(counts), [0, 0, 0, 2])
         self.assert_body(self.key, None)
 

@@ -27,6 +27,8 @@ SYNCHRONOUS_STANDBYS = {"primary": "standby", "standby": "delayed_standby"}
 
 
 class Postgres:
+    failover_mode = "manual"
+
     def __init__(self) -> None:
         self.program_directory = find_program_directory()
         self.directory = Path(tempfile.mkdtemp(prefix="independent-check-"))
@@ -66,7 +68,7 @@ class Postgres:
     def start_servers(self, cluster: Cluster) -> list[str]:
         """Creates the servers and tables, and returns the options for `fencecache up`."""
         self.create_server("primary")
-        self.run_sql("primary", (PACKAGE_DIRECTORY / "schema.sql").read_text(), "shop")
+        self.create_tables(cluster)
         for name in APPLY_DELAYS:
             self.create_standby(name)
         self.install_triggers(cluster)
@@ -74,6 +76,10 @@ class Postgres:
             f"--postgres-replica-url={self.format_url(name)}" for name in APPLY_DELAYS
         ]
         return [f"--postgres-url={self.format_url('primary')}", *replica_options, *TABLE_OPTIONS]
+
+    def create_tables(self, cluster: Cluster) -> None:
+        for name in ["schema.sql", "listings.sql"] if cluster.has_listings else ["schema.sql"]:
+            self.run_sql(self.primary, (PACKAGE_DIRECTORY / name).read_text(), "shop")
 
     def create_server(self, name: str) -> None:
         self.run_program("initdb", name, "-U", "postgres", "-A", "trust", "-E", "UTF8", "-N")
@@ -104,11 +110,13 @@ class Postgres:
             self.run_install(cluster, *options)
         if not cluster.is_early_release:
             self.run_install(cluster, *VIEW_OPTIONS)
+        if cluster.has_listings:
+            self.run_install(cluster, f"--views={PACKAGE_DIRECTORY / 'listings.json'}")
 
     def run_install(self, cluster: Cluster, *options: str) -> None:
         command = [cluster.get_program(), "postgres", "install", *options]
         if b"--failover" in subprocess.check_output([*command, "--help"]):
-            command.append("--failover=manual")
+            command.append(f"--failover={self.failover_mode}")
         subprocess.run([*command, "--url", self.format_url(self.primary)], check=True)
 
     def stop_servers(self) -> None:

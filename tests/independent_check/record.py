@@ -7,6 +7,10 @@ from pathlib import Path
 
 STALENESS_BOUND_S = 5.0
 UNCACHED_PREFIX = "stock:"
+# Errors that promise that the attempt changed nothing.
+REFUSALS = {"OVERLOADED", "UNAVAILABLE", "CONFLICT", "SUPERSEDED", "EXPIRED", "HISTORYCHANGED", "ROLLED_BACK"}
+# These call a gateway through the Python and Node packages, which resend a commit under its permit.
+PACKAGE_INTERFACES = ("django", "express")
 
 
 @dataclass(frozen=True)
@@ -27,6 +31,10 @@ class Answer:
     # The view or trigger-maintained row that showed the row `key`, and its own version.
     derived_key: str = ""
     derived_version: int | None = None
+    # For a row that a listing's page omits: the row is absent, or its body is outside this closed range.
+    excluded_range: tuple[str, str] | None = None
+    # For a count: how many of the rows that `derived_key` covers exist.
+    row_count: int | None = None
 
 
 @dataclass(eq=False)
@@ -39,6 +47,9 @@ class Call:
     writes: list[Write] = field(default_factory=list)
     transaction_id: str = ""
     permit: str | None = None
+    # When the draw of `permit` began and ended.
+    drawn_after: float | None = None
+    drawn_by: float = math.inf
     # A release without permits recognizes a resend by an id that the caller chooses.
     request_id: str | None = None
     is_sync: bool = False
@@ -67,8 +78,19 @@ class Call:
 
     def create_resend(self) -> "Call":
         return Call(
-            writes=self.writes, transaction_id=self.transaction_id, permit=self.permit, request_id=self.request_id
+            writes=self.writes, transaction_id=self.transaction_id, permit=self.permit, request_id=self.request_id,
+            drawn_after=self.drawn_after, drawn_by=self.drawn_by,
         )
+
+    def is_refused(self) -> bool:
+        """A package's copy can have committed before the resend that got EXPIRED or HISTORYCHANGED."""
+        is_unknown = self.interface in PACKAGE_INTERFACES and self.error in ("EXPIRED", "HISTORYCHANGED")
+        return self.error in REFUSALS and not is_unknown
+
+    def has_unknown_connection(self) -> bool:
+        """Returns whether a chain of tokens used a gateway connection that the record does not identify."""
+        uses_gateway = self.interface in ("resp", "http", *PACKAGE_INTERFACES)
+        return uses_gateway and self.history_scope == self.actor and self.opened_at is None
 
     def is_acknowledged(self) -> bool:
         return bool(self.writes) and self.error is None

@@ -7,10 +7,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 from harness import wait_until
+from harness.hosts import enter_private_network
 
-from .actors import ALL_ENDPOINTS, ALL_KEYS, ClientActor, create_actors
+from .actors import ALL_ENDPOINTS, ALL_KEYS, ClientActor, Endpoint, create_actors, list_endpoints
 from .cluster import DRIVERS, Cluster
 from .faults import FaultInjector, Phases
+from .patroni import PatroniPostgres
 from .postgres import Postgres
 from .record import Call, Interval, Record, save_record
 
@@ -22,13 +24,17 @@ def record_run(
     part: str,
     phase_names: list[str] | None,
     list_added_phases: Callable[[Record, Postgres | None], Phases] = lambda *_: {},
+    shard: tuple[int, int] = (1, 1),
 ) -> Record:
+    """With `shard` = (i, n), it runs every n-th phase from the i-th."""
     record = Record()
     with ExitStack() as stack:
         stack.callback(save_record, record, cluster.directory / "record.json")
         postgres, options = None, []
+        if part == "patroni":
+            stack.enter_context(enter_private_network())
         if part != "store":
-            postgres = Postgres()
+            postgres = PatroniPostgres(cluster.directory) if part == "patroni" else Postgres()
             stack.callback(postgres.stop_servers)
             options = postgres.start_servers(cluster)
             cluster.uses_postgres = True
@@ -36,8 +42,12 @@ def record_run(
         cluster.start_nodes(*options)
         for driver in DRIVERS:
             cluster.start_driver(driver)
+        if cluster.has_applications:
+            cluster.start_hosts()
         injector = FaultInjector(cluster, record)
-        if postgres and part == "promotion":
+        if isinstance(postgres, PatroniPostgres):
+            phases = injector.list_patroni_phases(postgres)
+        elif postgres and part == "promotion":
             phases = injector.list_promotion_phases(postgres)
         elif postgres and part == "restores":
             phases = injector.list_restore_phases(postgres)
@@ -51,9 +61,9 @@ def record_run(
         with ThreadPoolExecutor(len(actors)) as executor:
             futures = [executor.submit(actor.run_steps, stopped) for actor in actors]
             try:
-                for name in phase_names or phases:
+                for name in list(phase_names or phases)[shard[0] - 1::shard[1]]:
                     if not any(future.done() for future in futures):
-                        run_phase(record, name, phases[name])
+                        run_phase(record, name, phases[name], list_endpoints(cluster))
             finally:
                 stopped.set()
                 for future in futures:
@@ -63,7 +73,7 @@ def record_run(
     return record
 
 
-def run_phase(record: Record, name: str, inject_faults: Callable[[], object]) -> None:
+def run_phase(record: Record, name: str, inject_faults: Callable[[], object], endpoints: list[Endpoint]) -> None:
     """Ends once every endpoint reads and commits again, because refusing all calls is also safe."""
     print(f"phase={name}", flush=True)
     start = time.monotonic()
@@ -74,7 +84,7 @@ def run_phase(record: Record, name: str, inject_faults: Callable[[], object]) ->
         calls = [call for call in record.calls[first_index:] if call.end and not call.error]
         readers = {(call.interface, call.process) for call in calls if call.keys}
         writers = {(call.interface, call.process) for call in calls if call.writes}
-        return readers & writers >= set(ALL_ENDPOINTS)
+        return readers & writers >= set(endpoints)
 
     wait_until(has_recovered, f"recovery from phase={name}", RECOVERY_TIMEOUT_S)
     record.phases.append(Interval(name, start, time.monotonic()))

@@ -6,10 +6,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from .record import Call, HistoryChange
-
-# Errors that promise that the attempt changed nothing.
-REFUSALS = {"OVERLOADED", "UNAVAILABLE", "CONFLICT", "SUPERSEDED", "EXPIRED", "HISTORYCHANGED", "ROLLED_BACK"}
+from .record import Answer, Call, HistoryChange
 
 
 class Floor(NamedTuple):
@@ -70,7 +67,7 @@ class State:
 
 
 def is_refused(attempts: list[Call]) -> bool:
-    return all(attempt.error in REFUSALS for attempt in attempts)
+    return all(attempt.is_refused() for attempt in attempts)
 
 
 class History:
@@ -136,6 +133,17 @@ class History:
             and other.meets_floor(floor)
             for other in [self.initial_state, *self.states_by_key[key]]
         )
+
+    def find_answer_states(self, answer: Answer, before: float) -> list[State]:
+        """Returns the states that `answer` can reflect."""
+        if answer.excluded_range is None:
+            return self.find_states(answer.key, answer.body, before)
+        lowest, highest = answer.excluded_range
+        return [
+            state
+            for state in [self.initial_state, *self.states_by_key[answer.key]]
+            if state.transaction.start < before and (state.body is None or not lowest <= state.body <= highest)
+        ]
 
     def find_states(self, key: str, body: str | None, before: float) -> list[State]:
         """Returns the states with `body` whose commit began before the time `before`."""

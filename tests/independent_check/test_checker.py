@@ -1,5 +1,6 @@
 """Gives the checker legal records, and records with one planted violation each."""
 
+import json
 import unittest
 from typing import Any
 
@@ -382,3 +383,85 @@ class CheckerTest(unittest.TestCase):
         self.add_history_change(retained_before=20)
         self.add_read(22, "old")
         self.assert_violations("fresh_in_either_history")
+
+    def test_permit_commits_after_later_edit(self) -> None:
+        self.add_commit(12, "later", 3, drawn_after=10.5, drawn_by=10.6)
+        self.add_commit(13, "delayed", 4, drawn_after=11, drawn_by=11.1)
+        self.assert_violations()
+        self.record.calls[-2].drawn_after, self.record.calls[-2].drawn_by = 11.2, 11.3
+        self.assert_violations("later_edit_is_kept")
+
+    def test_permit_commits_after_later_sql(self) -> None:
+        self.add_commit(12, None, None, interface="sql")
+        self.add_commit(13, "delayed", 4, drawn_after=11, drawn_by=11.1)
+        self.assert_violations()
+        self.add_commit(12.5, "sql", None, interface="sql")
+        self.assert_violations("later_edit_is_kept")
+
+    def test_only_package_resends_before_expired_permit(self) -> None:
+        self.add_commit(11, "resent", None, error="EXPIRED", interface="django")
+        self.add_read(12, "resent")
+        self.assert_violations()
+        self.add_commit(13, "refused", None, error="EXPIRED", interface="resp")
+        self.add_read(14, "refused")
+        self.assert_violations("answer_is_committed")
+
+    def test_pooled_connection_reports_change_without_loss(self) -> None:
+        self.add_call(30, keys=[KEY], error="HISTORYCHANGED", interface="express", actor="user", history_scope="user")
+        self.assert_violations("history_change_reported_once")
+        self.add_history_change(retained_before=15)
+        self.assert_violations()
+
+    def add_shelf_rows(self) -> None:
+        """The shelf then has the bodies a, b, c, d and new, in this order."""
+        for row_id, body in enumerate("abcd", start=2):
+            self.add_commit(1, body, 1, writes=[Write(f"product:{row_id}", body)])
+
+    def add_listing_read(self, start: float, key: str, document: object, **fields: Any) -> None:
+        self.add_call(start, keys=[key], answers=decode_answers(key, json.dumps(document).encode()), **fields)
+
+    def add_page_read(self, start: float, page: int, rows: dict[int, str], total_count: int = 5) -> None:
+        items = [{"id": row_id, "body": body} for row_id, body in rows.items()]
+        self.add_listing_read(start, f"aisle:0:{page}", {"total_count": total_count, "items": items})
+
+    def test_page_omits_row(self) -> None:
+        self.add_shelf_rows()
+        self.add_page_read(20, 1, {2: "a", 3: "b", 4: "c", 5: "d"})
+        self.add_page_read(20, 2, {1: "new"})
+        self.assert_violations()
+        self.add_page_read(20, 1, {2: "a", 4: "c", 5: "d", 1: "new"})
+        self.assert_violations("bounded_staleness", "bounded_staleness_at_return")
+
+    def test_page_is_out_of_order(self) -> None:
+        self.add_shelf_rows()
+        self.add_page_read(20, 1, {3: "b", 2: "a", 4: "c", 5: "d"})
+        self.assert_violations("answer_is_committed")
+
+    def test_second_page_repeats_row_of_first(self) -> None:
+        self.add_shelf_rows()
+        self.add_page_read(20, 2, {5: "d", 1: "new"})
+        self.assert_violations("count_matches_rows")
+
+    def test_count_is_stale(self) -> None:
+        self.add_shelf_rows()
+        self.add_listing_read(5.9, "aisle:0:count", 1)
+        self.add_listing_read(20, "summary:0", {"rows": {"count": 5}})
+        self.assert_violations()
+        self.add_listing_read(6.1, "aisle:0:count", 4)
+        self.assert_violations("count_matches_rows")
+
+    def test_count_misses_own_delete(self) -> None:
+        self.add_commit(11, None, 3, actor="deleter")
+        self.add_listing_read(12, "aisle:0:count", 1)
+        self.assert_violations()
+        self.add_listing_read(12, "aisle:0:count", 1, actor="deleter")
+        self.assert_violations("count_matches_rows")
+
+    def test_offer_shows_before_or_after_its_period(self) -> None:
+        self.add_commit(20, "sale", None, writes=[Write("offer:0", "sale")])
+        self.add_commit(30, None, None, writes=[Write("offer:0", None)])
+        self.add_listing_read(34, "offers:", [{"id": 0, "body": "sale"}])
+        self.assert_violations()
+        self.add_listing_read(19, "offers:", [{"id": 0, "body": "sale"}])
+        self.add_listing_read(36, "offers:", [{"id": 0, "body": "sale"}])
+        self.assert_violations("answer_is_committed", "bounded_staleness", "bounded_staleness_at_return")

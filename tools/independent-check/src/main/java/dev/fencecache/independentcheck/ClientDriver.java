@@ -88,8 +88,8 @@ public final class ClientDriver {
   private String executeRequest(List<String> words) {
     try {
       return switch (words.get(0)) {
-        case "READ" -> readKeys(parseOptions(words.get(1)), words.subList(2, words.size()));
-        case "COMMIT" -> commitWrites(words.get(1), words.subList(2, words.size()));
+        case "READ" -> readKeys(session, parseOptions(words.get(1)), words.subList(2, words.size()));
+        case "COMMIT" -> commitWrites(session, words.get(1), words.subList(2, words.size()));
         case "PERMIT" -> session.drawPermit();
         case "EXPORT_TOKEN" -> session.exportToken();
         case "OBSERVE_COMMITS" -> {
@@ -111,7 +111,7 @@ public final class ClientDriver {
     }
   }
 
-  private String readKeys(ReadOptions options, List<String> keys) {
+  static String readKeys(Session session, ReadOptions options, List<String> keys) {
     return keys.size() == 1
         ? formatResult(session.get(keys.get(0), options))
         : session.getAll(keys, options).stream()
@@ -120,7 +120,7 @@ public final class ClientDriver {
   }
 
   /** Each write is three words: key, value and expected version. */
-  private String commitWrites(String permit, List<String> words) {
+  static String commitWrites(Session session, String permit, List<String> words) {
     Transaction.Builder builder = Transaction.builder();
     if (!permit.equals(NONE)) {
       builder.permit(permit);
@@ -147,7 +147,7 @@ public final class ClientDriver {
     }
   }
 
-  private static ReadOptions parseOptions(String word) {
+  static ReadOptions parseOptions(String word) {
     return switch (word) {
       case NONE -> ReadOptions.defaults();
       case "PRIMARY" -> ReadOptions.primary();
@@ -166,7 +166,7 @@ public final class ClientDriver {
     return encodedValue + " " + result.getVersion() + " " + result.getAge().toNanos();
   }
 
-  private static String formatError(RuntimeException error) {
+  static String formatError(RuntimeException error) {
     return ("!" + error.getClass().getSimpleName() + " " + error.getMessage())
         .replaceAll("\\s", " ");
   }
