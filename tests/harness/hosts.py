@@ -27,11 +27,14 @@ def run_ip_commands(commands: list[str], prefix: list[str] | None = None) -> Non
 
 
 def list_interface_commands(interface: str, host_number: int) -> list[str]:
-    """The neighbor entries are permanent, so a lost host causes timeouts and never a prompt error."""
+    """The neighbor entries are permanent, so a lost host causes timeouts and never a prompt error.
+
+    A packet that arrives once the address is set can have created an entry already.
+    """
     return [
         "link set lo up", f"link set {interface} address {format_mac_address(host_number)} up",
         f"address add {format_address(host_number)}/24 dev {interface}",
-        *(f"neighbor add {format_address(number)} lladdr {format_mac_address(number)} dev {interface}"
+        *(f"neighbor replace {format_address(number)} lladdr {format_mac_address(number)} dev {interface}"
           for number in range(1, MAX_HOST_NUMBER + 1) if number != host_number)]
 
 

@@ -418,6 +418,7 @@ class BrowserActor(PoolActor, WorkerActor):
 
     pipeline_depths = (1,)
     write_share = 0.1
+    sql_share = 0.1
     mean_delay_s = 0.05
 
     def __init__(
@@ -442,7 +443,7 @@ class BrowserActor(PoolActor, WorkerActor):
         """A session begins with a POST, which also stands for one that has written in plain SQL."""
         if not self.cookies.format_header(time.monotonic() + 1):
             return Call(is_sync=True)
-        if self.writer and self.random.random() < self.write_share:
+        if self.writer and self.random.random() < self.sql_share:
             self.writer.run_step()
             return Call(is_sync=True)
         return super().create_call(connection)
@@ -460,6 +461,14 @@ class ReadingBrowserActor(BrowserActor):
     """Writes only to begin a session, so after 30 s only the token keeps its reads from going backward."""
 
     write_share = 0
+    sql_share = 0
+
+
+class CommittingBrowserActor(BrowserActor):
+    """Writes only through the cache."""
+
+    write_share = 0.3
+    sql_share = 0
 
 
 class DueTimeActor(Actor):
@@ -529,7 +538,7 @@ def create_application_actors(record: Record, cluster: Cluster, postgres: Postgr
     ]
     actors += [
         kind(f"{kind.__name__}-{interface}", record, cluster, [(interface, host) for host in HOSTS], postgres)
-        for kind in (BrowserActor, ReadingBrowserActor)
+        for kind in (BrowserActor, ReadingBrowserActor, CommittingBrowserActor)
         for interface in WEB_INTERFACES
     ]
     if postgres:

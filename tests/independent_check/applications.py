@@ -92,14 +92,15 @@ class ApplicationHost:
             description = f"interface={interface} of host={self.directory.name}"
             wait_until(partial(self.open_connection, interface), description, START_TIMEOUT_S).close()
 
-    def replace_gateway(self, signal_number: signal.Signals) -> None:
-        """Ends the gateway with `signal_number` once its successor waits for the socket directory."""
-        predecessor = f"gateway-{self.gateway_count}"
-        self.start_gateway()
+    def wait_for_successor(self) -> None:
+        """Waits until the gateway that started last is ready to take the socket directory over."""
         log_file = self.directory / f"gateway-{self.gateway_count}.log"
         wait_until(lambda: "Ready to take over" in log_file.read_text(), "the successor", START_TIMEOUT_S)
-        self.processes[predecessor].send_signal(signal_number)
-        self.processes.pop(predecessor).wait()
+
+    def stop_predecessor(self, signal_number: signal.Signals) -> None:
+        predecessor = self.processes.pop(f"gateway-{self.gateway_count - 1}")
+        predecessor.send_signal(signal_number)
+        predecessor.wait()
 
     def read_gateway_id(self) -> str:
         """Returns the name under which the nodes know the serving gateway."""

@@ -160,11 +160,17 @@ class FaultInjector:
 
     def replace_host_gateways(self) -> None:
         """The caches lag, so a successor that forgot its host's session would return older rows."""
-        with self.inject_faults({node: {"outbox_records_per_second": 3} for node in self.origins}):
-            for signal_number in (signal.SIGTERM, signal.SIGKILL):
-                for host in self.cluster.hosts.values():
-                    host.replace_gateway(signal_number)
-                    time.sleep(2)
+        hosts = self.cluster.hosts.values()
+        for signal_number in (signal.SIGTERM, signal.SIGKILL):
+            for host in hosts:
+                host.start_gateway()
+            for host in hosts:
+                host.wait_for_successor()
+            with self.inject_faults({node: {"blocked_peer_ids": self.caches + self.relays} for node in self.origins}):
+                time.sleep(1.5)
+                for host in hosts:
+                    host.stop_predecessor(signal_number)
+                time.sleep(3)
 
     def wait_for_busy_clients(self) -> None:
         """Fails unless the load reaches the mechanisms that only a busy client uses."""

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import tempfile
 import time
+from functools import cache
 from pathlib import Path
 
 from harness import find_free_port, wait_until
@@ -24,6 +25,11 @@ INSTALL_OPTIONS = [
 VIEW_OPTIONS = [f"--views={PACKAGE_DIRECTORY / 'views.json'}"]
 APPLY_DELAYS = {"standby": "0", "delayed_standby": "8s"}
 SYNCHRONOUS_STANDBYS = {"primary": "standby", "standby": "delayed_standby"}
+
+
+@cache
+def has_failover_option(program: str) -> bool:
+    return b"--failover" in subprocess.check_output([program, "postgres", "install", "--help"])
 
 
 class Postgres:
@@ -115,7 +121,7 @@ class Postgres:
 
     def run_install(self, cluster: Cluster, *options: str) -> None:
         command = [cluster.get_program(), "postgres", "install", *options]
-        if b"--failover" in subprocess.check_output([*command, "--help"]):
+        if has_failover_option(cluster.get_program()):
             command.append(f"--failover={self.failover_mode}")
         subprocess.run([*command, "--url", self.format_url(self.primary)], check=True)
 

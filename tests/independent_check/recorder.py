@@ -80,13 +80,16 @@ def run_phase(record: Record, name: str, inject_faults: Callable[[], object], en
     inject_faults()
     first_index = len(record.calls)
 
-    def has_recovered() -> bool:
+    def list_failing_endpoints() -> set[Endpoint]:
         calls = [call for call in record.calls[first_index:] if call.end and not call.error]
         readers = {(call.interface, call.process) for call in calls if call.keys}
         writers = {(call.interface, call.process) for call in calls if call.writes}
-        return readers & writers >= set(endpoints)
+        return set(endpoints) - (readers & writers)
 
-    wait_until(has_recovered, f"recovery from phase={name}", RECOVERY_TIMEOUT_S)
+    try:
+        wait_until(lambda: not list_failing_endpoints(), f"recovery from phase={name}", RECOVERY_TIMEOUT_S)
+    except RuntimeError as error:
+        raise RuntimeError(f"endpoints={list_failing_endpoints()} did not read and commit") from error
     record.phases.append(Interval(name, start, time.monotonic()))
 
 

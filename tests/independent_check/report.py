@@ -45,8 +45,9 @@ def report_record(record: Record) -> bool:
     print("checks:", *(f"{name}={count}" for name, count in sorted(checker.check_counts.items())))
     violation_counts: Counter[str] = Counter()
     for violation in violations:
-        violation_counts[violation.promise] += 1
-        if violation_counts[violation.promise] <= MAX_EXAMPLE_COUNT:
+        kind = f"{violation.promise}/{violation.call.interface}"
+        violation_counts[kind] += 1
+        if violation_counts[kind] <= MAX_EXAMPLE_COUNT:
             names = [p.name for p in record.phases if p.start <= violation.call.start < p.end]
             print(
                 f"VIOLATION of {violation.promise} in {names}: {violation.detail}\n  {violation.call}"
