@@ -88,7 +88,8 @@ public final class ClientDriver {
   private String executeRequest(List<String> words) {
     try {
       return switch (words.get(0)) {
-        case "READ" -> readKeys(session, parseOptions(words.get(1)), words.subList(2, words.size()));
+        case "READ" ->
+            readKeys(session, parseOptions(words.get(1)), words.subList(2, words.size()));
         case "COMMIT" -> commitWrites(session, words.get(1), words.subList(2, words.size()));
         case "PERMIT" -> session.drawPermit();
         case "EXPORT_TOKEN" -> session.exportToken();
