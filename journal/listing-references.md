@@ -46,3 +46,4 @@ The other direction stays as it was:
 | Probe again while the referrer's version rises | A page that is edited faster than a probe returns would fail every read, after ten reads of the primary, merely because an optional reference is `null`. |
 | Accept the `null` after three probes | It is rarer, and still not proven. |
 | Compare two listings' answers | Each skips states, so neither shows that the reference existed at the other's state. Only one snapshot of both joins could. |
+| Record a write of an absent key whenever a step finds its root changed, so that its `validFrom` proves a continuous absence | Sound for both kinds of referrer, by reading, but only if the key is the root's primary key. Other keys of skipped states are unknown, and a listing that is behind has no steps that probes await. Not built. |
