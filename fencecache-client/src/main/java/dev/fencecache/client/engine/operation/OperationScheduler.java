@@ -59,7 +59,12 @@ public final class OperationScheduler {
     this.prober = prober;
     this.timeoutNanos = timeout.toNanos();
     Runnable takeTask = this::takeOperations;
-    this.queue = new SubmissionQueue(limitName, maxWeight, () -> context.execute(takeTask));
+    this.queue =
+        new SubmissionQueue(
+            limitName,
+            maxWeight,
+            context.getMetrics().getCounter("queue_refusals_total"),
+            () -> context.execute(takeTask));
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.fencecache.client.engine.operation;
 
 import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.client.exception.UnavailableException;
+import dev.fencecache.core.metrics.Counter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,6 +25,7 @@ public final class SubmissionQueue {
   private final String limitMessage;
   private final long maxWeight;
   private final Runnable wakeUp;
+  private final Counter refusalCounter;
   private final List<Operation> operations = new ArrayList<>();
   private final AtomicLong finishedWeight = new AtomicLong();
   private final AtomicBoolean wakeUpPending = new AtomicBoolean();
@@ -36,9 +38,10 @@ public final class SubmissionQueue {
   private long submittedWeight;
   private boolean closed;
 
-  SubmissionQueue(String limitName, long maxWeight, Runnable wakeUp) {
+  SubmissionQueue(String limitName, long maxWeight, Counter refusalCounter, Runnable wakeUp) {
     this.limitMessage = "the client has reached " + limitName + "=" + maxWeight;
     this.maxWeight = maxWeight;
+    this.refusalCounter = refusalCounter;
     this.wakeUp = wakeUp;
   }
 
@@ -59,6 +62,7 @@ public final class SubmissionQueue {
       if (refusal.equals(CLOSED_MESSAGE)) {
         operation.deliverFailure(new UnavailableException(refusal));
       } else if (!operation.tryAnswerLocally()) {
+        refusalCounter.increment();
         operation.deliverFailure(new OverloadedException(refusal, RETRY_DELAY));
       }
     }

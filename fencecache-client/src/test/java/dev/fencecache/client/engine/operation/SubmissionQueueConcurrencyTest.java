@@ -9,6 +9,7 @@ import dev.fencecache.client.engine.freshness.SessionState;
 import dev.fencecache.client.engine.loop.DeadlineQueue;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.simulatedruntime.SimulatedNetwork;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 
 class SubmissionQueueConcurrencyTest {
   private final NodeContext context = new SimulatedNetwork(1).startProcess("client-1");
+  private final Counter refusalCounter = context.getMetrics().getCounter("test_refusals_total");
   private final Prober prober = new Prober(context, Duration.ofSeconds(1));
   private final OperationScheduler scheduler =
       new OperationScheduler(
@@ -30,7 +32,7 @@ class SubmissionQueueConcurrencyTest {
     checkScenario(
         () -> {
           var wakeUpCount = new AtomicInteger();
-          var queue = new SubmissionQueue("limit", 2, wakeUpCount::incrementAndGet);
+          var queue = new SubmissionQueue("limit", 2, refusalCounter, wakeUpCount::incrementAndGet);
           var taken = new ArrayList<Operation>();
           List<Operation> batch = createBatch(new AtomicInteger());
           queue.submit(batch);
@@ -46,7 +48,7 @@ class SubmissionQueueConcurrencyTest {
     checkScenario(
         () -> {
           var failureCount = new AtomicInteger();
-          var queue = new SubmissionQueue("limit", 2, () -> {});
+          var queue = new SubmissionQueue("limit", 2, refusalCounter, () -> {});
           List<Operation> batch = createBatch(failureCount);
 
           runInParallel(queue, () -> queue.submit(batch), queue::close);
