@@ -30,7 +30,7 @@ Wrong guesses: the feed kept up (81% to 83% of keys stayed local), and hedges st
 | Newest first | Not built. With a fixed concurrency the oldest reads starve. |
 | Let the generator drop overdue requests | Not built. It would hide the client's behavior. |
 | A concurrency limit that follows latency, and ends after a second without a refusal | Failed. A cold start set it, the hypervisor kept the latency above the target, and so it refused nearly every remote read at 400,000 reads/s for good. |
-| The same, but it expires after 3 s and never halves the throughput | Chosen (`ConcurrencyLimiter`). Refusals go on only if the queue grows again without the limit. |
+| The same, but it expires after 3 s and never halves the throughput | Chosen, and [later removed](#removing-the-limiter). Refusals go on only if the queue grows again without the limit. |
 
 Growth is what separates an overload from a burst, a pause, a slow network or a deep pipeline. The price is that the first limit needs 400 ms and a queue of 200 ms, and each later one 100 ms of late remote reads.
 
@@ -42,7 +42,7 @@ A path whose latency rises steadily has the same counts and latencies as an over
 
 Near hits, commits and probes are never shed. A shed read still gets a near entry that passes the freshness rule.
 
-## Result
+## Result with the limiter
 
 The four were fixed together, in 2fb721dc. One run each; the hypervisor took 0.2 to 5 cores.
 
@@ -55,11 +55,47 @@ The four were fixed together, in 2fb721dc. One run each; the hypervisor took 0.2
 
 About 2 million reads a second stay on time at any higher rate. The callers still wait for a CPU, which the client cannot see, so most of the excess is late and not refused.
 
-[Three alternating runs](../docs/benchmarks.md#on-one-machine) at 594d01f8 confirm that on a quiet machine, where the next phase had 99.9% on time against 41% to 48%. **With 7 to 9 cores of steal time it still collapses:** the callers alone needed 9 cores and waited for 12 more, and 0.02% were on time at 3.6 million.
+Three alternating runs at 594d01f8 confirm that on a quiet machine, where the next phase had 99.9% on time against 41% to 48%. **With 7 to 9 cores of steal time it still collapses:** the callers alone needed 9 cores and waited for 12 more, and 0.02% were on time at 3.6 million.
 
 **The cost.** In that run the clients also refused 15% of requests at 400,000 reads/s, while their compilers took 5 cores; 2121c4d refused none and had more on time, 72% against 65%. On separate machines with 40% to 50% steal time, 1% to 4% of all reads were refused. A higher floor than half of the throughput, or shedding only while the event loop or a node is busy, should help. Neither was tried.
 
 `overload.json` on PostgreSQL at scale 0.03, one run on ten shared vCPUs: `all_paths_throttled` had no error and no violation, with 92% of reads and 90% of writes on time, and `recovery_5` had 99.92% and 100%. The late writes were not diagnosed.
+
+## Removing the limiter
+
+The limiter is last in commit 570c0832. A client now refuses a read only at a fixed bound, as 2121c4d did: `maxPendingReadCount` keys in progress, or 250 ms of operations that its event loop has not started.
+
+**No client can tell the cases apart by latency.** While a path's latency rises by a third of a millisecond per millisecond, replies arrive at three quarters of the request rate, exactly as from a node that is overloaded. Only the future differs. So each threshold refuses some reads that would have been answered, or starts too late to keep any on time.
+
+| Reproduction | With the limiter | Without |
+|---|---|---|
+| Simulated: latency rises to 300 ms within 0.9 s | 46% of the reads fail | None |
+| Simulated: a queue grows for a second and then drains | 19% fail | None |
+| Three clients on 8 contended cores at 450,000 reads/s, stopped for 40% of the time in pauses of 20 to 150 ms; one run | 4.1% refused, 36.9% on time | 0.4%, at the 250 ms bound; 37.8% |
+
+The same pauses on a quiet machine started no limit, so the refusals need a shortage of CPU as well.
+
+**Wrong guess: that the limiter had ended the collapse.** It had landed together with three other fixes, and was never measured alone. Steps like those of `sale_capacity.json`, with TLS, 12 nodes and 12 clients on 32 vCPUs, in three alternating runs of 570c0832 and f7e2d4be. Steal time was at most half a core.
+
+| Reads/s | On time with the limiter, % | Without | Writes on time with it, % | Without | Failed with it, % | Without |
+|---|---|---|---|---|---|---|
+| 2.4 million | 74.7, 80.3, 89.6 | 90.3, 94.8, 98.0 | 61, 95, 95 | 99.2, 99.8, 100 | 2.6, 0, 0 | 0, 0, 0 |
+| 3.6 million | 55.9, 65.2, 54.8 | 45.6, 62.3, 56.5 | 68, 89, 81 | 55, 93, 88 | 8.9, 5.7, 5.7 | 5.4, 0.9, 1.3 |
+| 4.8 million | 47.9, 35.4, 30.7 | 14.9, 34.8, 29.1 | 83, 62, 61 | 23, 63, 61 | 12, 11, 12 | 11, 5.8, 6.9 |
+| Then 400,000, for 4 s | 99.5, 98.8, 97.8 | 92.8, 98.3, 97.5 | 99.9, 99.3, 98.6 | 93.4, 99.6, 98.9 | 0.1, 0.2, 0.3 | 1.3, 0.4, 0.7 |
+
+Two of the three pairs are equal in an overload, and the first is worse without the limiter; that run had the most waiting for the host. The cause of the difference at 2.4 million was not found. The goal at 3.6 million is 53% on time, which is 80% of 2.4 million, with all writes on time. The reads meet it in two runs of three, and the writes miss it with and without the limiter. In these runs 86% of the keys are near hits, which no limit on remote reads affects, and they are late because their callers wait for a CPU.
+
+**The trade-off is an overload of the cache nodes alone.** In `OverloadTest`, five simulated nodes get 1.5 times their capacity, and the database refuses the rest. The limiter served over 70% of the capacity within 10 ms. Without it almost no remote read is on time, the answers fall to about a third of the capacity because overdue reads are repeated, and recovery takes about 5 s. A `maxPendingReadCount` of 50, or 5 ms of the capacity, passes the limiter's test, so the builder now offers it. The default cannot be that low, because a slow network or a batch job needs thousands of reads in progress. None of the real runs above overloaded the nodes first.
+
+| Also tried | Result |
+|---|---|
+| Start the newest reads first once the loop is 5 ms behind | 67.5% on time against 72.7% at 3.6 million, and 15% against 11% at 5.4 million (a quarter of the load on 8 cores, single runs) |
+| A default bound of 4,096 | 54% and 5% in the same runs |
+| Repeat no call to a node that is replying and no slower than the others | The simulated collapse came later and was deeper: a seventh of the capacity after 9 s, and no recovery in the next 5 |
+| Tolerate unstarted operations for a quarter of the timeout instead of 250 ms | Not kept. It changes a released limit to avoid 0.4% of refusals in an extreme case. |
+
+What could serve both cases is a signal from the node, which knows whether requests wait in its own sockets, and a window per node that holds the excess in the client. It was not built.
 
 ## A slow primary
 

@@ -11,6 +11,7 @@ The machines are rented VMs, joined by a software tunnel with a round trip of 2 
 3. Do reads survive a saturated primary once its stream is kept open, and are 24 larger cache nodes better than 80? (59 machines)
 4. Is the rate per node at 256 nodes within 90% of that at 32? Does `growth.json` hold with few large nodes and clients? (401 and 144 machines; the answers are in [Runs on separate machines](many-machines.md#256-nodes-against-32))
 5. What do the changes since the first measurement gain? (115 machines)
+6. What does the final build achieve at scale 1, and with half of the writes, beside `--system echo` and `--system none` on the same machines? Are the clients' own refusals gone? Why did 32% of reads fail in `hot_keys` at scale 1? (59 machines)
 
 ## How it is counted
 
