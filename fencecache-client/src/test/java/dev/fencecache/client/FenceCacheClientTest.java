@@ -94,6 +94,9 @@ class FenceCacheClientTest {
       client.context.execute(() -> client.context.connect(member, handler));
 
       assertThat(closeReason.join()).contains("unencrypted to member=0.0.0.0");
+      // The error of a build() that times out includes this detail.
+      assertThat(((NettyRuntime) client.context).getLastHandshakeError().detail())
+          .contains("unencrypted to member=0.0.0.0");
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.fencecache.transport;
 
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.BlockingConnection;
@@ -210,6 +211,7 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
     if (refusal == null) {
       connection.awaitChannel(opener.connectChannel(member, settings.tls(), eventLoop));
     } else {
+      setLastHandshakeError(RequestError.of(ErrorCode.UNAVAILABLE, refusal));
       execute(() -> connection.abort("forbidden_peer", refusal));
     }
     return connection;
