@@ -65,7 +65,8 @@ def encode_key(key: bytes) -> bytes:
 CAPABILITIES = encode_frame(0, struct.pack(">I", 32) + b"\xff" * 32)
 HELLO = encode_frame(1, struct.pack(">II4sI", PROTOCOL_VERSION, 4, b"peer", 0)) + CAPABILITIES
 PING = encode_frame(4, struct.pack(">q", 1))
-PROBE = encode_frame(6, struct.pack(">qq", 1, 0))
+PROBE = encode_frame(6, struct.pack(">qqq", 1, 0, 0))
+PROBE_REPLY_TYPE_ID = 7
 
 
 def receive_frame(connection: socket.socket) -> bytes:
@@ -200,7 +201,10 @@ def check_scenarios(cluster: Cluster, names: list[str]) -> bool:
                 writer.recv(4096)
     with open_native_connection(nodes["relay-1"]["port"]) as prober:
         prober.sendall(PROBE)
-        (history_id,) = struct.unpack_from(">q", receive_frame(prober), 9)
+        reply = receive_frame(prober)
+    if reply[0] != PROBE_REPLY_TYPE_ID:
+        raise ConnectionError(f"reply={reply!r} must have type_id={PROBE_REPLY_TYPE_ID}; update PROBE")
+    (history_id,) = struct.unpack_from(">q", reply, 9)
     scenarios = {scenario.name: scenario for scenario in list_scenarios(history_id)}
     if not set(names) <= scenarios.keys():
         sys.exit(f"each scenario must be one of: {' '.join(scenarios)}")
