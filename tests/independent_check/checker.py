@@ -331,7 +331,8 @@ class Checker:
         self, history: History, timelines: SessionTimelines, call: Call, answer: Answer
     ) -> list[State]:
         """Returns the states that the answer can reflect and that keep the promises."""
-        states = history.find_answer_states(answer, call.end)
+        time_floors = self.list_time_floors(history, call, answer)
+        states = history.find_recent_answer_states(answer, time_floors[0][1].start, call.end)
         self.check_promise("answer_is_committed", bool(states), call, answer)
         if not states:
             return []
@@ -341,7 +342,7 @@ class Checker:
         ):
             self.check_promise("pipeline_order", writer.index < call.index, call, answer)
         key, derived_key = answer.key, answer.derived_key
-        floors = self.list_time_floors(history, call, answer) + [
+        floors = time_floors + [
             (promise, timelines[promise, session, key, derived_key].get_floor_before(start))
             for promise in ("read_your_writes", "monotonic_reads")
             for session, start, _ in list_sessions(call)

@@ -166,8 +166,8 @@ class FaultInjector:
                 host.start_gateway()
             for host in hosts:
                 host.wait_for_successor()
-            with self.inject_faults({node: {"blocked_peer_ids": self.caches + self.relays} for node in self.origins}):
-                time.sleep(1.5)
+            with self.inject_faults(self.create_invalidation_faults()):
+                time.sleep(2)
                 for host in hosts:
                     host.stop_predecessor(signal_number)
                 time.sleep(3)
@@ -399,15 +399,15 @@ class FaultInjector:
                 self.cluster.set_faults(node_id, **faults[node_id], clock_offset_millis=-60_000)
             time.sleep(FAULT_DURATION_S - 2)
 
-    def cut_invalidations(self) -> None:
+    def create_invalidation_faults(self) -> dict[str, dict[str, object]]:
         """Cache nodes get no stream, and only some writers' deletes, but still answer readers."""
-        faults: dict[str, dict[str, object]] = {
-            **{
-                node_id: {"blocked_peer_ids": self.caches + self.relays} for node_id in self.origins
-            },
+        return {
+            **{node_id: {"blocked_peer_ids": self.caches + self.relays} for node_id in self.origins},
             "gateway-2": {"blocked_peer_ids": self.caches},
         }
-        with self.inject_faults(faults):
+
+    def cut_invalidations(self) -> None:
+        with self.inject_faults(self.create_invalidation_faults()):
             time.sleep(FAULT_DURATION_S + 3)
 
     def separate_gateway(self, blocked_gateways: list[str]) -> None:

@@ -36,6 +36,11 @@ class Answer:
     # For a count: how many of the rows that `derived_key` covers exist.
     row_count: int | None = None
 
+    def admits_body(self, body: str | None) -> bool:
+        if self.excluded_range is None or body is None:
+            return body == self.body
+        return not self.excluded_range[0] <= body <= self.excluded_range[1]
+
 
 @dataclass(eq=False)
 class Call:

@@ -4,6 +4,7 @@ import math
 from bisect import bisect_left
 from collections import defaultdict
 from dataclasses import dataclass
+from itertools import accumulate
 from typing import NamedTuple
 
 from .record import Answer, Call, HistoryChange
@@ -66,6 +67,23 @@ class State:
         )
 
 
+class StateIndex:
+    """Finds the states of one key that can have been committed within a period, without a scan of all."""
+
+    def __init__(self, states: list[State]) -> None:
+        self.unconfirmed = [state for state in states if state.transaction.committed_by == math.inf]
+        self.confirmed = sorted(set(states) - set(self.unconfirmed), key=lambda state: state.transaction.start)
+        self.starts = [state.transaction.start for state in self.confirmed]
+        self.latest_commits = list(accumulate((state.transaction.committed_by for state in self.confirmed), max))
+
+    def list_states(self, after: float, before: float) -> list[State]:
+        candidates = self.confirmed[bisect_left(self.latest_commits, after):bisect_left(self.starts, before)]
+        return [
+            state for state in candidates + self.unconfirmed
+            if state.transaction.start < before and state.transaction.committed_by >= after
+        ]
+
+
 def is_refused(attempts: list[Call]) -> bool:
     return all(attempt.is_refused() for attempt in attempts)
 
@@ -82,6 +100,7 @@ class History:
         # A state has several versions if they were raised while it was current.
         self.states_by_version: dict[tuple[str, int | None], State] = {}
         self.commit_timelines: dict[str, FloorTimeline] = defaultdict(FloorTimeline)
+        self.state_indexes: dict[str, StateIndex] = {}
         self.initial_state = State(Transaction([], -math.inf, -math.inf), None)
 
     def add_transaction(self, attempts: list[Call]) -> Transaction:
@@ -118,6 +137,7 @@ class History:
 
     def index_commits(self) -> None:
         for key, states in self.states_by_key.items():
+            self.state_indexes[key] = StateIndex([self.initial_state, *states])
             for state in sorted(states, key=lambda state: state.transaction.committed_by):
                 self.commit_timelines[key].add_floor(
                     state.transaction.committed_by, state.get_floor()
@@ -138,12 +158,18 @@ class History:
         """Returns the states that `answer` can reflect."""
         if answer.excluded_range is None:
             return self.find_states(answer.key, answer.body, before)
-        lowest, highest = answer.excluded_range
         return [
             state
             for state in [self.initial_state, *self.states_by_key[answer.key]]
-            if state.transaction.start < before and (state.body is None or not lowest <= state.body <= highest)
+            if state.transaction.start < before and answer.admits_body(state.body)
         ]
+
+    def find_recent_answer_states(self, answer: Answer, after: float, before: float) -> list[State]:
+        """Omits the states that were committed before the time `after`, unless there are no others."""
+        if answer.body is None and (index := self.state_indexes.get(answer.key)):
+            if states := [state for state in index.list_states(after, before) if answer.admits_body(state.body)]:
+                return states
+        return self.find_answer_states(answer, before)
 
     def find_states(self, key: str, body: str | None, before: float) -> list[State]:
         """Returns the states with `body` whose commit began before the time `before`."""
