@@ -47,7 +47,8 @@ export function openRequestSession(
   onHeaders(response, () => {
     const newToken = session.latestToken;
     const replacesToken = newToken !== token && (token !== undefined || followsWrite || session.hasWritten);
-    if (session.hasWritten) {
+    // After a discarded token, only a probe covers what the user has read.
+    if (session.hasWritten || (replacesToken && newToken === undefined)) {
       setCookie(writingCookie, "1", WRITING_COOKIE_AGE_S);
     }
     if (replacesToken) {
@@ -60,7 +61,7 @@ export function openRequestSession(
   return session;
 }
 
-/** Replaces a cookie's unusable token. A user whose commits were lost gets one error. */
+/** Replaces a cookie's unusable token. After lost commits, a user gets an error and continues from a probe. */
 class RequestSession extends Session {
   hasWritten: boolean;
 

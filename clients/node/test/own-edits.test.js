@@ -9,6 +9,10 @@ async function startShop(cache) {
     (await cache.getSession(request).getView("note").get(request.params.id))?.text ?? "absent";
   const app = express().set("env", "test").use(cache.ownEdits()).use(express.text());
   app.get("/:id", async (request, response) => response.send(await readText(request)));
+  app.options("/discard", (request, response) => {
+    cache.getSession(request).discardToken();
+    response.end();
+  });
   app.post("/:id", async (request, response) => {
     await saveNote(request.params.id, request.body);
     response.end();
@@ -70,6 +74,16 @@ test("replaces a forged token", async () => {
   browser.cookies.set("fencecache_session", "forged");
   assert.equal((await browser.sendRequest(`${firstShop}/none`)).text, "absent");
   assert.ok(browser.cookies.get("fencecache_session").length > "forged".length);
+});
+
+test("continues a session whose token is discarded, as after a history change", async () => {
+  const browser = new Browser();
+  browser.cookies.set("fencecache_session", await connectClient().openSession().exportToken());
+  await browser.sendRequest(`${firstShop}/discard`, "OPTIONS");
+  assert.equal(browser.cookies.get("fencecache_session"), "");
+
+  await browser.sendRequest(`${secondShop}/none`);
+  assert.notEqual(browser.cookies.get("fencecache_session"), "");
 });
 
 test("writes and refuses reads without the cache", async () => {

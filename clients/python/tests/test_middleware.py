@@ -1,3 +1,4 @@
+from unittest import mock
 from uuid import uuid4
 
 import psycopg
@@ -8,6 +9,7 @@ from django.test.utils import CaptureQueriesContext, override_settings
 from proxy import reserve_closed_port
 from shop.models import Product
 
+from fencecache import Client, HistoryChangedError
 from fencecache.django import get_client
 from fencecache.django.reading import FALLBACK_LOCK_CLASS
 
@@ -60,6 +62,17 @@ def test_replaces_forged_token(path: str) -> None:
     browser.cookies["fencecache_session"] = "forged"
     assert browser.get(path).content == b"first"
     assert browser.cookies["fencecache_session"].value not in {"forged", ""}
+
+
+def test_continues_session_after_history_change(path: str) -> None:
+    browser, reader = Browser(), Browser()
+    browser.cookies["fencecache_session"] = get_client().open_session().export_token()
+    with mock.patch.object(Client, "_send_commands", side_effect=HistoryChangedError("HISTORYCHANGED")):
+        assert (browser.get(path).status_code, reader.get(path).status_code) == (503, 503)
+    assert (browser.cookies["fencecache_session"].value, dict(reader.cookies)) == ("", {})
+
+    assert browser.get(path).content == b"first"
+    assert browser.cookies["fencecache_session"].value
 
 
 def test_writes_and_refuses_reads_without_the_cache(path: str) -> None:

@@ -41,10 +41,10 @@ class OwnEditsMiddleware:
                 bind_async_chunks(scope, chunks) if response.is_async else bind_sync_chunks(scope, chunks))
         if not (token or follows_write or scope.has_written):
             return response
-        # No token covers what a fallback has read.
-        if scope.has_written or scope.has_fallen_back:
-            set_cookie(request, response, self.writing_cookie, "1", WRITING_COOKIE_AGE_S)
         new_token = token if scope.session is None else scope.session.latest_token
+        # No token covers what a fallback has read, or what the user read under a discarded token.
+        if scope.has_written or scope.has_fallen_back or (token and not new_token):
+            set_cookie(request, response, self.writing_cookie, "1", WRITING_COOKIE_AGE_S)
         if new_token != token:
             set_cookie(request, response, self.token_cookie, new_token or "", None if new_token else 0)
         return response
