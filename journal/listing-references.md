@@ -39,11 +39,26 @@ After one probe, a pair of referrer and target was exempt for the rest of the re
 
 A listing now probes again if the absent row's `validFrom` has risen. That alone would fail every `PRIMARY` read of a page with a permanent `null`, because PostgreSQL reported the head as `validFrom`, and an absent row has no version. So the primary's origin lowers it to the key's fence, from its outbox in memory. With six permanent `null`s and 200 unrelated writes a second, none of 2,020 cached and 273 `PRIMARY` reads failed.
 
-The other direction stays as it was:
+## A reference to a listing whose row comes and goes
 
-| Option | Why not |
+That left the other direction, and we first meant to keep it as a known issue. But an unproven answer must be an error.
+
+| Option | Verdict |
 |---|---|
-| Probe again while the referrer's version rises | A page that is edited faster than a probe returns would fail every read, after ten reads of the primary, merely because an optional reference is `null`. |
 | Accept the `null` after three probes | It is rarer, and still not proven. |
-| Compare two listings' answers | Each skips states, so neither shows that the reference existed at the other's state. Only one snapshot of both joins could. |
-| Record a write of an absent key whenever a step finds its root changed, so that its `validFrom` proves a continuous absence | Sound for both kinds of referrer, by reading, but only if the key is the root's primary key. Other keys of skipped states are unknown, and a listing that is behind has no steps that probes await. Not built. |
+| Probe again while the referrer's version rises | Sound for a referrer that is no listing, and kept as the fallback. A page that is edited faster than a probe returns fails. Two listings prove nothing in this way, since each skips states. |
+| Evaluate both joins in one snapshot on the primary | Covers everything, but needs a new request, and a join for each read of a permanent `null`. Not built. |
+| Invalidate a referring listing's page whenever one of its roots changes | Every change of stock would invalidate pages. |
+| **A step records a write of a changed root's key if it has no entry** | Chosen. An absent answer then proves an uninterrupted absence, so any earlier answer of the referrer that overlaps it will do. After the probe only the target is read again. |
+
+Steps record these writes only for a listing that a view references. The key of a skipped state is known only if it is the root's primary key, so `install` refuses other references between two listings.
+
+Single runs of 6 s through a gateway, on a loaded machine. A row that alternates between two ids 18 and 100 times a second gave no `null` and no error in 2,458 reads. With a permanent `null` and an edited referrer, these reads failed:
+
+| Referrer and target | 10 edits/s | 100 edits/s |
+|---|---|---|
+| A view, and a listing by its primary key | 0 of 1,419 | 0 of 809 |
+| Two listings | 0 of 1,199 | 0 of 1,099 |
+| A view, and a listing by another key (the fallback) | 0 of 1,374 | 16 of 81 |
+
+A listing that is behind answers from a join, which shows one moment. A referring view spans that moment, but a referring listing cannot, so its `null` fails until the target has caught up.

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import redis
-from harness import Cluster, Database, wait_until
+from harness import Cluster, Database, expect_failure, wait_until
 
 PRODUCT_COUNT = 100
 VIEWS = {
@@ -21,6 +21,14 @@ VIEWS = {
         "reference": {"card": {"view": "card", "on": ["id"]}},
     },
     "detail": {"table": "product", "columns": ["id"], "join": {"shop": {"table": "shop", "on": {"id": "shop_id"}}}},
+    "details": {
+        "table": "product",
+        "list": True,
+        "key": [],
+        "columns": ["id"],
+        "page_size": 20,
+        "reference": {"detail": {"view": "detail", "on": ["id"]}},
+    },
     "feature": {"table": "shop", "columns": ["id"], "reference": {"detail": {"view": "detail", "on": ["product_id"]}}},
 }
 
@@ -76,7 +84,7 @@ def test_no_reference_of_or_to_a_listing_is_null_while_its_row_exists(
     assert list_null_references(cluster, ["listing:1", "feature:1"], replace_products) == []
 
 
-def test_no_reference_of_a_listing_is_null_while_its_row_keeps_returning(
+def test_no_reference_of_or_to_a_listing_is_null_while_its_row_keeps_returning(
     directory: Path, database: Database, cluster: Cluster
 ) -> None:
     start_listings(directory, database, cluster, 1)
@@ -84,7 +92,25 @@ def test_no_reference_of_a_listing_is_null_while_its_row_keeps_returning(
     def alternate_ids() -> None:
         with database.open_session() as session:
             for _ in range(300):
-                session.execute("UPDATE product SET id = 3 - id")
+                session.execute("UPDATE product SET id = 3 - id; UPDATE shop SET product_id = 3 - product_id")
                 time.sleep(0.01)
 
-    assert list_null_references(cluster, ["listing:1"], alternate_ids) == []
+    assert list_null_references(cluster, ["listing:1", "details:1", "feature:1"], alternate_ids) == []
+
+
+@expect_failure("a listing that is behind proves no uninterrupted absence")
+def test_null_reference_between_listings_is_served_while_target_is_behind(
+    directory: Path, database: Database, cluster: Cluster
+) -> None:
+    start_listings(directory, database, cluster, 1)
+    state_query = "SELECT state FROM fencecache.listing WHERE key_prefix = 'detail:'"
+
+    with database.open_session() as session:
+        session.execute("SELECT pg_advisory_lock('fencecache.listing_progress'::regclass::int, hashtext('detail:'))")
+        session.execute("TRUNCATE shop")
+        wait_until(lambda: database.run_sql(state_query) == [("catching_up",)], "round")
+        value = None
+        with contextlib.suppress(redis.ResponseError):
+            value = cluster.connect_gateway().get("details:1")
+
+    assert value == b'[{"id":1,"detail":null}]'

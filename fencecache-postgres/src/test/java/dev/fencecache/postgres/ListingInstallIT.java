@@ -20,6 +20,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The installation, check, repair and removal of listings. */
 class ListingInstallIT extends ListingFixture {
+  private static final String PAGE_OF_CARDS =
+      """
+      "cards": {"table": "product", "list": true, "key": [], "columns": ["id"], "page_size": 9,
+                "reference": {"card": {"view": "card", "on": ["id"]}}}
+      """;
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -171,6 +177,44 @@ class ListingInstallIT extends ListingFixture {
     LogPosition start = origin.probe();
     installViews(plainView.replace("id", "title"));
     assertThat(origin.listInvalidations(start)).containsOnly("card:*");
+  }
+
+  @Test
+  void recordsSkippedStateOfAbsentKeyOnlyInReferencedListing() throws SQLException {
+    String card =
+        """
+        "card": {"table": "product", "columns": ["id"], "join": {"o": {"table": "offer", "on": {"product_id": "id"}}}}
+        """;
+    String skippedState =
+        "INSERT INTO offer VALUES (42, 1, 5); DELETE FROM offer WHERE product_id = 42";
+    installViews(card);
+    TestOrigin origin = startPrimaryOrigin();
+    awaitListings(origin);
+    LogPosition start = origin.probe();
+    runSql(skippedState);
+    assertThat(origin.listInvalidations(start)).isEmpty();
+
+    installViews(PAGE_OF_CARDS);
+    awaitListings(origin);
+    start = origin.probe();
+    runSql(skippedState);
+
+    assertThat(origin.listInvalidations(start)).as("skipped state").containsOnly("card:42");
+    assertThat(origin.read("card:42").validFrom()).isGreaterThan(start.position());
+    assertThat(ViewTemplate.decode(origin.read("cards:1").value()))
+        .matches(template -> template.hasFlag(ViewTemplate.TARGETS_RECORD_ABSENCE));
+  }
+
+  @Test
+  void refusesReferenceBetweenListingsUnlessTargetHasKeyOfItsRoot() {
+    String card =
+        """
+        "card": {"table": "product", "key": ["seller_id"], "columns": ["id"],
+                 "join": {"o": {"table": "offer", "on": {"product_id": "id"}}}},
+        """;
+
+    assertThatThrownBy(() -> installViews(card + PAGE_OF_CARDS))
+        .hasMessageContaining("view=card must be the primary key");
   }
 
   @Test

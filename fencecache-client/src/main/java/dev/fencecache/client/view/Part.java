@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.fencecache.client.engine.read.ReadOutcome;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.ViewTemplate;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -27,6 +28,12 @@ final class Part {
   /** The lowest {@code validFrom} among the answers that had the present version. */
   long earliestValidFrom;
 
+  /** A position that was known before a probe that the answer has reached, or 0. */
+  long probedPosition;
+
+  /** Set while the part is queued for a read that probes, to a position known before that. */
+  @Nullable LogPosition pendingProbePosition;
+
   boolean queued;
 
   // Set by the latest PartTree that contains this part.
@@ -48,6 +55,8 @@ final class Part {
   void setOutcome(ReadOutcome newOutcome, Function<Key, Part> partFinder) {
     Answer previous = outcome == null ? null : outcome.answer();
     Answer answer = newOutcome.answer();
+    LogPosition probed = pendingProbePosition;
+    pendingProbePosition = null;
     outcome = newOutcome;
     queued = false;
     template = null;
@@ -62,6 +71,14 @@ final class Part {
             && answer.version() == previous.version();
     earliestValidFrom =
         unchanged ? Math.min(earliestValidFrom, answer.validFrom()) : answer.validFrom();
+    boolean hasAdvanced =
+        previous != null
+            && answer.historyId() == previous.historyId()
+            && answer.validThrough() >= previous.validThrough();
+    probedPosition =
+        Math.max(
+            hasAdvanced ? probedPosition : 0,
+            probed != null && probed.historyId() == answer.historyId() ? probed.position() : 0);
     if (ViewTemplate.isTemplate(answer.version())) {
       template = ViewTemplate.decode(requireNonNull(answer.value()));
       List<Key> keys = template.getKeys();

@@ -43,12 +43,6 @@ public final class ViewExpansion {
   private int passCount;
   private boolean needsProbe;
 
-  /**
-   * For a referrer and an absent target that were both read again after a probe, the position
-   * through which that probe has made the listings reflect the rows.
-   */
-  private final Map<List<Part>, Long> probedPositions = new HashMap<>();
-
   private ViewExpansion(
       PartSource source, ReadRequirement requirement, Consumer<List<ViewOutcome>> callback) {
     this.source = source;
@@ -146,17 +140,11 @@ public final class ViewExpansion {
     if (referrer.getAnswer().historyId() != target.getAnswer().historyId()) {
       repeatRead(tree, referrer);
       repeatRead(tree, target);
+    } else if (isAbsenceUninterrupted(referrer, target)) {
+      checkOverlap(tree, referrer, target);
     } else if (canListingLag(referrer, target)) {
-      // A listing skips states and a behind one has no stable validFrom, so no number of probes
-      // could prove more about an absent listing.
-      probedPositions.put(
-          List.of(referrer, target),
-          referrer.hasTemplateFlag(ViewTemplate.REFERS_TO_LISTING)
-              ? Long.MAX_VALUE
-              : target.earliestValidFrom);
-      needsProbe = true;
-      repeatRead(tree, referrer);
-      repeatRead(tree, target);
+      repeatReadAfterProbe(tree, referrer, target);
+      repeatReadAfterProbe(tree, target, referrer);
     } else if (target.getAnswer().validThrough() < referrer.earliestValidFrom) {
       raiseRepeatFloor(referrer);
       repeatRead(tree, target);
@@ -175,9 +163,72 @@ public final class ViewExpansion {
                 ? referrer.earliestValidFrom
                 : 0);
     return position > 0
-        && (source.findListedPosition(referrer.getAnswer()) < position
-            || source.findListedPosition(target.getAnswer()) < position)
-        && probedPositions.getOrDefault(List.of(referrer, target), 0L) < position;
+        && Math.min(findListedPosition(referrer), findListedPosition(target)) < position;
+  }
+
+  /**
+   * Returns whether the target's row was absent from its {@code validFrom} to its listed position.
+   * That is empty for a listing that is behind, so a referrer that skips no state spans its answer
+   * instead.
+   */
+  private static boolean isAbsenceUninterrupted(Part referrer, Part target) {
+    return referrer.hasTemplateFlag(ViewTemplate.TARGETS_RECORD_ABSENCE)
+        && (referrer.hasTemplateFlag(ViewTemplate.IS_LISTING)
+            || target.earliestValidFrom <= target.getAnswer().validThrough());
+  }
+
+  /**
+   * Requires a moment with the reference within the target's absence. Only the part that falls
+   * short is read again, so further writes of the referrer cost nothing ({@code
+   * model/absent_listings.pml}).
+   */
+  private void checkOverlap(PartTree tree, Part referrer, Part target) {
+    long absenceEnd = findListedPosition(target);
+    if (absenceEnd >= referrer.earliestValidFrom
+        && findReflectedPosition(referrer, absenceEnd) >= target.earliestValidFrom) {
+      return;
+    }
+    if (findReflectedPosition(referrer, Long.MAX_VALUE) >= target.earliestValidFrom) {
+      repeatReadAfterProbe(tree, target, referrer);
+    } else if (referrer.hasTemplateFlag(ViewTemplate.IS_LISTING)) {
+      repeatReadAfterProbe(tree, referrer, target);
+    } else {
+      raiseRepeatFloor(target);
+      repeatRead(tree, referrer);
+    }
+  }
+
+  /**
+   * Returns a position whose rows the part reflects, as far as it is proven through {@code end}.
+   */
+  private long findReflectedPosition(Part part, long end) {
+    Answer answer = part.getAnswer();
+    if (!part.hasTemplateFlag(ViewTemplate.IS_LISTING)) {
+      return Math.min(answer.validThrough(), end);
+    }
+    return end >= answer.validThrough()
+        ? findListedPosition(part)
+        : source.findListedPosition(new Answer(answer.historyId(), null, 0, end, end));
+  }
+
+  /** Returns a position whose rows every listing reflects at the part's {@code validThrough}. */
+  private long findListedPosition(Part part) {
+    return Math.max(part.probedPosition, source.findListedPosition(part.getAnswer()));
+  }
+
+  /**
+   * The probe follows all that is known of {@code part} and {@code other}, which share a history.
+   */
+  private void repeatReadAfterProbe(PartTree tree, Part part, Part other) {
+    long position = part.pendingProbePosition == null ? 0 : part.pendingProbePosition.position();
+    for (Answer answer : List.of(part.getAnswer(), other.getAnswer())) {
+      position = Math.max(position, Math.max(answer.validFrom(), answer.validThrough()));
+    }
+    repeatRead(tree, part);
+    if (part.queued) {
+      part.pendingProbePosition = new LogPosition(part.getAnswer().historyId(), position);
+      needsProbe = true;
+    }
   }
 
   private void raiseRepeatFloor(Part newer) {

@@ -3,7 +3,6 @@ package dev.fencecache.client.view;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.UncheckedAnswers;
@@ -23,8 +22,13 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ViewExpansionTest {
+  private static final int RECORDED_ABSENCE =
+      ViewTemplate.REFERS_TO_LISTING | ViewTemplate.TARGETS_RECORD_ABSENCE;
+
   private final VersionedSource source = new VersionedSource();
 
   @Test
@@ -115,14 +119,21 @@ class ViewExpansionTest {
 
   @Test
   void probesOnceForAbsentListingWhoseReferrerKeepsChanging() {
-    source.templateFlags = ViewTemplate.REFERS_TO_LISTING;
+    source.templateFlags = RECORDED_ABSENCE;
     source.batchListener = () -> source.putRow("page", "{<detail>}");
 
     assertThat(getText(expandKey("page"))).isEqualTo("{null}");
-    assertThat(source.batches).containsExactly("[page]", "[detail]", "[page, detail]");
+    assertThat(source.batches).containsExactly("[page]", "[detail]", "[detail]");
   }
 
-  /** An expected failure. See "Listings" in docs/known-issues.md. */
+  @Test
+  void failsIfReferrerKeepsChangingAndAbsenceIsNotRecorded() {
+    source.templateFlags = ViewTemplate.REFERS_TO_LISTING;
+    source.batchListener = () -> source.putRow("page", "{<detail>}");
+
+    assertThat(expandKey("page").error()).isInstanceOf(FreshnessUnprovenException.class);
+  }
+
   @Test
   void findsRowOfReferredListingThatReturnsAfterTheProbe() {
     source.templateFlags = ViewTemplate.REFERS_TO_LISTING;
@@ -134,9 +145,37 @@ class ViewExpansionTest {
           source.probeListener = () -> source.putRow("detail", "1");
         };
 
-    String text = getText(expandKey("page"));
+    assertThat(getText(expandKey("page"))).as("page whose reference returned").isEqualTo("{1}");
+  }
 
-    assertThatThrownBy(() -> assertThat(text).isEqualTo("{1}")).isInstanceOf(AssertionError.class);
+  @ParameterizedTest
+  @ValueSource(ints = {0, ViewTemplate.IS_LISTING})
+  void findsRowOfReferredListingWhoseAbsenceWasInterrupted(int referrerFlag) {
+    source.templateFlags = RECORDED_ABSENCE | referrerFlag;
+    source.putRow("page", "{<detail>}");
+    source.probeListener =
+        () -> {
+          // A step finds the row inserted and deleted.
+          source.putRow("detail", null);
+          source.probeListener = () -> source.putRow("detail", "1");
+          source.putRow("page", "{1,<detail>}");
+        };
+
+    assertThat(getText(expandKey("page"))).as("page after a skipped state").isEqualTo("{1,1}");
+  }
+
+  @Test
+  void probesForEachOfTwoListingsUntilEarlierProbesCoverThem() {
+    source.templateFlags = RECORDED_ABSENCE | ViewTemplate.IS_LISTING;
+    source.putRow("detail", null);
+    long position = source.putRow("page", "[<detail>]");
+
+    assertThat(getText(expandKey("page"))).isEqualTo("[null]");
+    source.listedPosition = position;
+    assertThat(getText(expandKey("page"))).isEqualTo("[null]");
+
+    assertThat(source.batches)
+        .containsExactly("[page]", "[detail]", "[page]", "[detail]", "[page]", "[detail]");
   }
 
   @Test

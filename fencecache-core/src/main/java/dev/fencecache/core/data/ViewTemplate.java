@@ -25,6 +25,12 @@ public final class ViewTemplate {
   /** The flag of a value that can refer to an absent key of a listing. */
   public static final int REFERS_TO_LISTING = 2;
 
+  /**
+   * With {@link #REFERS_TO_LISTING}: each such listing records a write of an absent key whose row
+   * can have existed between two of its steps.
+   */
+  public static final int TARGETS_RECORD_ABSENCE = 4;
+
   private static final int MAX_REFERENCE_COUNT = (1 << 24) - 1;
   private static final long VERSION_FLAG = 1L << 62;
   private static final int REFERENCE_HEADER_BYTES = Integer.BYTES + Short.BYTES;
@@ -75,7 +81,7 @@ public final class ViewTemplate {
     return encoding;
   }
 
-  /** Like the other form, with a union of {@link #IS_LISTING} and {@link #REFERS_TO_LISTING}. */
+  /** Like the other form, with a union of flags such as {@link #IS_LISTING}. */
   public static byte[] encode(byte[] text, int[] textOffsets, List<Key> keys, int flags) {
     byte[] encoding = encode(text, textOffsets, keys);
     encoding[0] = (byte) flags;

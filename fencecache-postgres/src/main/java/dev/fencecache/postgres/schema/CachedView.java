@@ -128,6 +128,16 @@ public record CachedView(
     return findPaging() != null || !listAllReferences().isEmpty();
   }
 
+  /** Returns whether this is a listing that has absent keys. A list is never absent. */
+  boolean isSingleRowListing() {
+    return listing != null && !list;
+  }
+
+  /** Returns whether a step can name the key of a root that it never saw in this listing. */
+  boolean canRecordAbsence() {
+    return listing != null && !list && key.equals(listing.rootKey());
+  }
+
   /** Returns the references of the root row and of the embedded rows. */
   List<Reference> listAllReferences() {
     return streamParts().flatMap(part -> part.references.stream()).toList();

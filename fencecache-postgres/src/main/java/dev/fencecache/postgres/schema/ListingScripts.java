@@ -100,6 +100,8 @@ final class ListingScripts {
             entry("pageSize", table.getPageSize()),
             entry("pageCount", table.getPageCount()),
             entry("isPaged", listing.paging() != null),
+            entry("canRecordAbsence", view.canRecordAbsence()),
+            entry("referenceText", Sql.quoteLiteral("\"viewName\":\"" + view.name() + "\"")),
             entry("keyHash", ListingQueries.KEY_HASH),
             entry("maxKeyBytes", Limits.MAX_KEY_BYTES),
             entry("sourceTables", queries.joinTableNames()),

@@ -171,17 +171,19 @@ public record TableCatalog(
     if (!(definition instanceof CachedView view)) {
       return 0;
     }
-    // A list is never absent.
-    boolean refersToListing =
-        view.listAllReferences().stream()
-            .map(reference -> findDefinition(Key.of(CachedView.toKeyPrefix(reference.viewName()))))
-            .anyMatch(
-                found ->
-                    found instanceof CachedView target
-                        && target.listing() != null
-                        && !target.list());
-    return (view.listing() == null ? 0 : ViewTemplate.IS_LISTING)
-        | (refersToListing ? ViewTemplate.REFERS_TO_LISTING : 0);
+    int flags = view.listing() == null ? 0 : ViewTemplate.IS_LISTING;
+    boolean areAbsencesRecorded = true;
+    for (CachedView.Reference reference : view.listAllReferences()) {
+      if (findDefinition(Key.of(CachedView.toKeyPrefix(reference.viewName())))
+              instanceof CachedView target
+          && target.isSingleRowListing()) {
+        flags |= ViewTemplate.REFERS_TO_LISTING;
+        areAbsencesRecorded &= target.canRecordAbsence();
+      }
+    }
+    return (flags & ViewTemplate.REFERS_TO_LISTING) != 0 && areAbsencesRecorded
+        ? flags | ViewTemplate.TARGETS_RECORD_ABSENCE
+        : flags;
   }
 
   Optional<Definition> findView(String name) {

@@ -132,4 +132,16 @@ BEGIN
            concat(list.key, page) written_key
      WHERE is_awaited AND octet_length(written_key) <= ${maxKeyBytes};
   END IF;
+
+  -- A changed root without an entry can have had one between two steps. With this write, an absent
+  -- answer proves an uninterrupted absence, which only a reference needs.
+  IF ${canRecordAbsence} AND is_awaited THEN
+    INSERT INTO fencecache.outbox (transaction_id, write_number, write_id, key, is_view)
+    SELECT pg_current_xact_id(), fencecache.get_next_write_number(), fencecache.get_next_write_id(), prefix || k.key, true
+      FROM unnest(roots) k (key)
+     WHERE ${keyHash} % share_count = share_index AND octet_length(prefix || k.key) <= ${maxKeyBytes}
+       AND CASE WHEN NOT EXISTS (SELECT FROM ${entryTable} e WHERE e.root = k.key AND e.key IS NOT NULL OFFSET 0)
+                THEN EXISTS (SELECT FROM fencecache.cached_table WHERE strpos(definition, ${referenceText}) > 0) END
+    ON CONFLICT DO NOTHING;
+  END IF;
 END
