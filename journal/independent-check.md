@@ -116,3 +116,86 @@ Ten power cuts during 65,635 acknowledged writes lost none. `scripts/check-upgra
 | `e08cf3c1`, which has that fix | 126,773 | 149,322 | 0 |
 
 Two runs of the part `store` cannot share a machine. Both move a member to `127.0.0.2:7400`, and one aborted when the other took that port.
+
+## Applications, listings, permits and Patroni
+
+A second model, which had written none of the product, compared the check with the brief and the manual at `681c5cc5`. Every part still ran.
+None used a host gateway, the Python or Node package, the Spring starter or a listing. Permits were always used at once, so no run tested their order under
+node faults, and the Patroni tests had only RESP and SQL callers of one table.
+
+### The promises and their checks
+
+| Promise | Source | Check |
+|---|---|---|
+| An acknowledged write is never lost, also in a Patroni failover | Brief, P1 | `no_lost_write`, with a final read of every key |
+| An answer is a committed state, and a refused or rolled-back write changes nothing | Brief, P1 | `answer_is_committed` |
+| No read is over 5 s stale, at its start or its return, including "no such row" | Brief, P2 | `bounded_staleness`, `bounded_staleness_at_return` |
+| A session reads its own writes, in every view, and never goes backward | Brief, P3, P4 | `read_your_writes`, `monotonic_reads`, `pipeline_order` |
+| A session is a Java session, all member gateways, one host across its gateway's restarts, a chain of tokens, or a user's cookies | Gateway, host gateway, Python, Node, Spring | The same two, for each kind |
+| An unproven read fails with a typed error, and service resumes by itself | Brief, P5 | `error_is_typed`; every endpoint reads and commits within 60 s of a repair |
+| Stock counts never come from a cache | Brief | `uncached_prefix` |
+| A smaller bound and the reported age hold | Java client, gateway | `max_staleness`, `reported_age` |
+| After `DB.SYNC`, a probe or a `POST`, a caller reads its SQL writes; a new connection to a member gateway is current | Gateway, frameworks | `sync_covers_commits`, `new_connection_is_current` |
+| A version has one value and rises; a condition holds; a conflict is real | Java client | `version_is_unique`, `version_matches_value`, `versions_rise`, `condition_holds`, `conflict_is_real` |
+| A permit commits at most once, whole, and never after a later edit, also one in SQL | Gateway | `request_id_commits_once`, `later_edit_is_kept`, and `test_resent_writes.py` |
+| A view's key is one snapshot, and no reference dangles | Views | `view_is_snapshot`, `answer_is_committed` |
+| A listing's pages and count, an aggregate, and a time that falls due have the promises of a row | Listings | The checks above, and `count_matches_rows` |
+| A session that saw a lost commit fails once; any other continues | Correctness | `history_change_reported`, `history_change_reported_once`, `session_holds_near_change`, `fresh_in_either_history` |
+| A rolling restart fails no read | Operations | `rolling_restart_fails_no_read` |
+
+### Design
+
+- **Listings.** One option was to let each SQL transaction compute the expected page under a lock. That serializes the writers, which hides the races of the
+  listing's queue, and excludes commits through the cache. Instead a page is decoded into an answer for each row of its shelf: a row that it omits is absent,
+  or sorts outside the page's range. A count must lie between the rows that exist in every admissible state and those that exist in any.
+  The order is by the written value, so each write moves a row. An offer's start is recorded as a put, and its end as a delete.
+- **Frameworks.** Each of two hosts runs a host gateway and three small applications that take the Java driver's requests. A browser keeps its cookies and picks a
+  host for each request. The recorder runs the user's SQL and then sends an empty `POST`, so the frameworks' detection of writes in a `GET` is not covered.
+- **Two exemptions apply only to the new callers.** The packages resend internally, so their `EXPIRED` and `HISTORYCHANGED` do not prove that nothing changed.
+  A pooled connection reports a history change once by itself, so a user can get that error more than once, but still never without a loss.
+- The new callers are options, so the part that runs in CI keeps its load.
+
+### Finds
+
+| Find | How it showed | Fix |
+|---|---|---|
+| **A Django or Express user's session ended at a history change.** The middleware deleted the token and left no cookie, so later reads could go backward. | From reading. In the records, 12 of 24 such errors left a user who had not written for 30 s without a cookie; Spring's 5 did not. The recorder hid it, because it begins a new session when it has no cookie. | The writing cookie is set, so the next read probes and stores a token (`36bf6ee0`). |
+| A restarted test host could not create its neighbor entries. | A packet had already created one, and the run aborted. | `neighbor replace` |
+
+### The checker can fail
+
+Its 64 unit tests plant a violation of each check. Two runs of real mutants:
+
+| Mutants | Answers | Violations |
+|---|---|---|
+| On the store: `permit_ignores_edit_number`, `no_deadline`, and packages that send neither token nor probe | 26,943 | 1,165 `later_edit_is_kept`; 41 of staleness; 6 of P3 and P4, all through Django and Express |
+| On PostgreSQL: `probe_ignores_pending_listing`, `receipt_precedes_listing` | 47,466 | 9, all on listings: 5 `read_your_writes`, 2 `reported_age`, 1 `count_matches_rows`, 1 `sync_covers_commits` |
+
+### First runs
+
+They shared 16 cores with other work, at a load average of 60 to 200. Most ran with three zones.
+
+| Product | Run | Phases | Calls | Answers | Commits | Highest staleness | Violations |
+|---|---|---|---|---|---|---|---|
+| `681c5cc5` | Store, earlier callers; stopped to free the CPUs | 17 | 233,800 | 278,194 | 17,990 | 3.46 s | 0 |
+| `681c5cc5` | PostgreSQL, the same | 16 | 132,955 | 243,589 | 12,695 | 3.76 s | 0 |
+| `681c5cc5` | PostgreSQL, applications and listings | 3 | 41,612 | 106,084 | 4,742 | 3.43 s | 0 |
+| `681c5cc5` | Store, applications | 12 | 273,728 | 323,554 | 23,553 | 3.04 s | 0 |
+| `681c5cc5` | PostgreSQL, applications and listings; aborted (1) | 11 | 165,782 | 408,249 | 17,824 | 4.10 s | 0 |
+| `681c5cc5` | Patroni; aborted by the neighbor entries | 3 | 30,434 | 76,887 | 2,804 | 0.24 s | 0 |
+| `681c5cc5` | Patroni, the other phases | 2 | 24,225 | 53,100 | 2,635 | 3.13 s | 0 |
+| `681c5cc5` | `restores`, applications and listings | 4 | 42,206 | 107,162 | 3,656 | 0.23 s | 0 |
+| `c15322be` | PostgreSQL with TLS, applications and listings | 8 | 99,630 | 248,860 | 11,272 | 4.10 s | 0 |
+| `c15322be` | `promotion`, earlier callers | 2 | 15,479 | 28,926 | 584 | 4.29 s | 0 |
+
+At `c15322be`, the 29 checks of single requests, the 72 browser attempts and three of the slow Patroni tests (47,298 calls) passed. Behind the faulty proxy, with 30 gateways
+killed, redis-py, ioredis, Lettuce and HTTP made 37,700 edits on the store and 32,157 on PostgreSQL, through 25,184 cuts, delays and replays, with no violation.
+
+Failures of the check itself:
+
+1. The phases were given in an order that restarted the origin of a replaced primary, which was still running. It rightly refused to serve.
+2. One run did not recover from `no_fault` within 60 s: a Spring host had made one commit in the whole run, because its only writing user mostly waited for `psql`.
+   Each framework now also has a user who writes only through the cache.
+3. At a load average of 200, `fencecache get` printed nothing in one check of single requests. The check keeps neither the exit code nor the error, so a timeout is only
+   the likely cause. It passed at 90.
+4. Checking 408,249 answers with listings took over 4.5 CPU minutes, because a count matches every state of a row. An index by time made that 3.2, which is still slow.
