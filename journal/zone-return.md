@@ -1,0 +1,57 @@
+# The return of a zone
+
+## Problem
+
+`zone_return` is the marketplace's worst phase on one machine: 94% to 98% of reads on time at scale 0.5, against a target of 99.9%. [An earlier profile](main-job-profile.md#the-return-of-a-zone) blamed the starting JVMs, without saying which. All figures below are from a quiet 32-vCPU AMD EPYC VM with 12 nodes, 12 clients and TLS, unless they say otherwise.
+
+## Each role alone
+
+One run of 681c5cc5 lost and restarted one role of the zone at a time. The last row is another run. The target allows 30 ms of late traffic in the phase's 30 s.
+
+| What returns | Late reads per thousand, second by second | Late traffic, ms |
+|---|---|---|
+| One relay | 1, 4, 0 | 5 |
+| Two standbys and their origins | 45, 3, 1, 3, 1, 0 | 55 |
+| Four cache nodes | 13, 9, 35, 12, 5, 4, 2, 3, 2, 1 | 90 |
+| Four clients | 14, 1, 8, 4, 6, 3, 2, 1, 0, 0, then 168, 14, 12, 6 | 250 |
+| All together | 189, 101, 166, 158, 106, 101, 80, 73, 46, 17, then 272, 136, 98, 46, 23 | 1,700 |
+
+Three of the four roles exceed the allowance by themselves, and together they cost four times their sum, because they saturate the machine.
+
+| CPU time in the first 10 s, s | Compilers | The rest |
+|---|---|---|
+| Four clients, with the runner's code | 17 | 19 |
+| Four cache nodes | 14 | 15 |
+| Two origins | 5 | 7 |
+| One relay | 2 | 3 |
+| Two crash recoveries | | 16 |
+| The surviving JVMs, above their usual compilation | 9 | |
+
+That is 11 cores on top of the 19 that serve the reads. About 55 threads wait for a core, against 9 just before.
+
+## Options
+
+One start with TLS and no traffic, on eight cores of a busy machine. Two runs each, in seconds of CPU:
+
+| Option | Origin | Relay | Cache node | Kept |
+|---|---|---|---|---|
+| Before, without the store's thresholds for C2 | 4.7, 4.8 | 3.2, 3.4 | | |
+| Default thresholds for C1 too, instead of 0.3 times those | 3.9, 3.9 | Had them | Had them | Yes |
+| + the ahead-of-time cache | 3.0, 3.0 | 2.4, 2.5 | Had it | Yes |
+| + the serial collector, whose cache also holds linked lambdas | 2.3, 2.3 | | Had it | No: these roles keep a log in the heap, and a full collection would stop the stream |
+| Another series, with the two kept options | 2.6, 2.8 | | 1.9, 2.6 | |
+| + no C2 for 13 packages of start-up code | 2.4, 2.7 | | 1.9, 2.3 | No |
+| + C2 thresholds three times as high instead | 2.4, 2.6 | | 1.8, 1.8 with both | |
+| + C1 only | 2.1, 2.1 | | | No |
+
+**Wrong guess:** that C2's work on start-up code was most of the cost. A compilation log showed 0.1 to 0.5 s for single methods of elliptic curves and class generation, but those were wall times on saturated cores.
+
+Origins share the relay's cache file, because training needs no PostgreSQL server that way. The JDBC driver's classes are therefore not in it. The built-in store keeps its options.
+
+## What stands in the way
+
+- **The first 10 s are bound by CPU.** Two thirds of the extra work is in clients and PostgreSQL, whose JVM options and recovery are the application's and the operator's. On separate machines none of it competes with the surviving zones.
+- **At second 10 the new clients take their traffic back**, and half of their first second is late even on an idle machine. A class loading log shows about 70 classes in the first 0.3 s. Nearly all are the runner's lambdas and the JDBC driver's. Each client then compiles for another 6 s of CPU. An application has such code too, so the runner does not warm its own.
+- **The steady profile is flat.** No Java method has over 2% of a cache node, a client or an origin. The kernel has 28% to 32%, half of it in wake-ups and context switches.
+
+Not built: pacing the copy of slots further, and skipping the replay of the stream for copied slots. Together they are about 10 s of the 107, and the second changes the protocol.
