@@ -5,9 +5,12 @@ import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.SessionState;
 import dev.fencecache.client.engine.read.ReadCallback;
 import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.FreshnessUnprovenException;
 import dev.fencecache.core.data.Key;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -33,6 +36,9 @@ final class ClientWarmUp {
 
   private static final long ROUND_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
 
+  /** Rounds overlap, or the slow first replies of a new JVM would set the read rate. */
+  private static final int MAX_PENDING_CALL_COUNT = 128;
+
   /** More misses than this show a cluster with a fault, which needs no further load. */
   private static final int MAX_DATABASE_READ_COUNT = 100;
 
@@ -40,6 +46,8 @@ final class ClientWarmUp {
   private final SessionState state;
   private final Session session;
   private final long deadlineNanos;
+  private final Deque<Future<?>> pendingCalls = new ArrayDeque<>();
+  private final List<byte[]> answeredKeys = new ArrayList<>();
   private int roundCount;
 
   ClientWarmUp(FenceCacheClient client, Duration timeout) {
@@ -50,10 +58,10 @@ final class ClientWarmUp {
     deadlineNanos = System.nanoTime() + timeout.toNanos();
   }
 
-  /** Returns by the timeout, and at once after a failed call. */
+  /** Returns by the timeout, and at once after a failed read. */
   void run() throws InterruptedException {
     try {
-      awaitResult(session.observeDatabaseCommitsAsync());
+      awaitFirstProbe();
       List<Key> keys = awaitResult(engine.listHotKeys());
       for (long dueAtNanos = System.nanoTime();
           !keys.isEmpty()
@@ -68,31 +76,58 @@ final class ClientWarmUp {
     }
   }
 
+  /** A new JVM's TLS handshakes can take longer than the timeout of one call. */
+  private void awaitFirstProbe() throws InterruptedException, ExecutionException, TimeoutException {
+    while (true) {
+      try {
+        awaitResult(session.observeDatabaseCommitsAsync());
+        return;
+      } catch (ExecutionException e) {
+        if (!(e.getCause() instanceof FreshnessUnprovenException)
+            || System.nanoTime() - deadlineNanos >= 0) {
+          throw e;
+        }
+      }
+    }
+  }
+
   private void runRound(List<Key> keys)
       throws InterruptedException, ExecutionException, TimeoutException {
-    var batch = new ArrayList<byte[]>();
-    var reads = new ArrayList<Future<?>>();
     for (int count = 0; count < REMOTE_READS_PER_ROUND; count++) {
-      Key key = keys.get(ThreadLocalRandom.current().nextInt(keys.size()));
-      var read = new RemoteRead();
-      engine.readRemotely(state, key, read);
-      reads.add(read);
-      batch.add(key.getBytes());
-    }
-    for (Future<?> read : reads) {
-      awaitResult(read);
-    }
-    boolean wasNearHit = true;
-    for (int count = 0; wasNearHit && count < NEAR_READS_PER_ROUND; count++) {
-      Future<?> read = session.getAsync(batch.get(count % batch.size()));
-      wasNearHit = read.isDone();
-      awaitResult(read);
+      var read = new RemoteRead(keys.get(ThreadLocalRandom.current().nextInt(keys.size())));
+      engine.readRemotely(state, read.key, read);
+      pendingCalls.add(read);
     }
     if (++roundCount % ROUNDS_PER_DATABASE_READ == 0) {
-      awaitResult(session.getAsync(batch.get(0), ReadOptions.primary()));
-      awaitResult(session.observeDatabaseCommitsAsync());
+      pendingCalls.add(session.getAsync(keys.get(0).getBytes(), ReadOptions.primary()));
+      pendingCalls.add(session.observeDatabaseCommitsAsync());
     }
-    awaitResult(session.getAllBinaryAsync(batch, ReadOptions.defaults()));
+    while (pendingCalls.size() > MAX_PENDING_CALL_COUNT
+        || (!pendingCalls.isEmpty() && pendingCalls.element().isDone())) {
+      Future<?> call = pendingCalls.remove();
+      awaitResult(call);
+      if (call instanceof RemoteRead read) {
+        answeredKeys.add(read.key.getBytes());
+      }
+      if (answeredKeys.size() == REMOTE_READS_PER_ROUND) {
+        repeatReads(List.copyOf(answeredKeys));
+        answeredKeys.clear();
+      }
+    }
+  }
+
+  /** Reads {@code keys} through the public API, until one is not a near hit. */
+  private void repeatReads(List<byte[]> keys)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    for (int count = 0; count < NEAR_READS_PER_ROUND; count++) {
+      Future<?> read = session.getAsync(keys.get(count % keys.size()));
+      if (!read.isDone()) {
+        pendingCalls.add(read);
+        break;
+      }
+      awaitResult(read);
+    }
+    pendingCalls.add(session.getAllBinaryAsync(keys, ReadOptions.defaults()));
   }
 
   private <T> T awaitResult(Future<T> future)
@@ -102,6 +137,12 @@ final class ClientWarmUp {
 
   private static final class RemoteRead extends CompletableFuture<FreshAnswer>
       implements ReadCallback {
+    private final Key key;
+
+    RemoteRead(Key key) {
+      this.key = key;
+    }
+
     @Override
     public void onAnswer(FreshAnswer answer) {
       complete(answer);

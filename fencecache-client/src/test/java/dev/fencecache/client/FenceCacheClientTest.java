@@ -62,6 +62,18 @@ class FenceCacheClientTest {
   }
 
   @Test
+  void continuesWarmUpAfterFirstProbeTimesOut() {
+    Duration warmUpTimeout = Duration.ofSeconds(1);
+    builder.timeout(Duration.ofMillis(50)).warmUpTimeout(warmUpTimeout);
+    long startNanos = System.nanoTime();
+
+    try (FenceCacheClient client = builder.build()) {
+      assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(warmUpTimeout.toNanos());
+      assertThat(client.getStatistics().failedReadCount()).isZero();
+    }
+  }
+
+  @Test
   void refusesToSendCredentialUnencryptedBeyondLoopbackByDefault() {
     builder.credential("secret").build().close();
 
