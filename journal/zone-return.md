@@ -48,6 +48,30 @@ One start with TLS and no traffic, on eight cores of a busy machine. Two runs ea
 
 Origins share the relay's cache file, because training needs no PostgreSQL server that way. The JDBC driver's classes are therefore not in it. The built-in store keeps its options.
 
+## The client's warm-up
+
+It was meant to run a round every millisecond, but each round waited for its replies. A counter in a restarted client, on eight saturated cores, one run each:
+
+| Warm-up | Rounds | Remote hits | Near hits |
+|---|---|---|---|
+| Sequential rounds | 76 | 208 | 2,660 |
+| Overdue rounds sent together, up to 16 | 449 | 1,297 | 15,758 |
+| **Up to 128 calls in progress** | 1,184 | 2,411 | 37,273 |
+
+The first probe took 1.6 s of the 3 s, behind the TLS handshakes of a cold JVM. In another run it exceeded the call's timeout of 2 s, which ended the warm-up before any read, and 20,000 reads then failed. The probe is now repeated until the warm-up's own timeout.
+
+## On the whole machine
+
+Each run lost the zone twice for 5 s, and scored the first 17 s of each return, so the shares are lower than the workload's. The first return follows the warm-up directly, while all JVMs still compile. The variants alternated.
+
+| Variant | On time in the two returns, % | Failed, % | Compilers of all cache nodes in 10 s, s | Their other threads | Relays and origins |
+|---|---|---|---|---|---|
+| c15322be | 88.8, 95.1; another run timed out while the new VM was still slow | 0.30, 0.17 | 18.7, 15.4 | 37.0, 39.7 | 34.8, 32.4 |
+| + the relays' and origins' options, and the warm-up | 82.6, 90.5; 89.5, 94.7 | 0.08 to 0.55 | 14.9 to 17.3 | 33.1 to 39.3 | 30.0 to 32.4 |
+| **+ C2 thresholds of cache nodes three to five times as high** | 93.2, 96.6; 91.6, 96.2 | 0 to 0.06 | 11.6 to 13.8 | 38.6 to 41.8 | 32.4 to 33.3 |
+
+The middle row saves about 2 s of CPU and shows **no gain in the share on time**. Its first run followed the one that timed out, and its standbys took a fifth more CPU. The thresholds remove about a quarter of the late reads. They hardly change the total, because profiling code runs for longer. Why reads gain was not established: a plausible cause is that a node's compiler no longer competes with its own event loop, which has the same scheduling group.
+
 ## What stands in the way
 
 - **The first 10 s are bound by CPU.** Two thirds of the extra work is in clients and PostgreSQL, whose JVM options and recovery are the application's and the operator's. On separate machines none of it competes with the surviving zones.

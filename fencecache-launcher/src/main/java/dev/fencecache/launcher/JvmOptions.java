@@ -116,6 +116,11 @@ public final class JvmOptions {
         "-Xmn16m",
         "-Xmx512m",
         "-XX:ActiveProcessorCount=1",
+        // Three to five times the defaults, so that a new node does not optimize its start-up code.
+        "-XX:Tier4InvocationThreshold=15000",
+        "-XX:Tier4MinInvocationThreshold=2000",
+        "-XX:Tier4CompileThreshold=45000",
+        "-XX:Tier4BackEdgeThreshold=200000",
         "-D" + CACHE_THREADS_PROPERTY + "=" + threadCount);
   }
 }
