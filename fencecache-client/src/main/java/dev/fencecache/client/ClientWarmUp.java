@@ -71,6 +71,9 @@ final class ClientWarmUp {
         TimeUnit.NANOSECONDS.sleep(dueAtNanos - System.nanoTime());
         runRound(keys);
       }
+      for (Future<?> call : pendingCalls) {
+        awaitResult(call);
+      }
     } catch (ExecutionException | TimeoutException e) {
       // The client is usable without a warm-up, and the application's calls report any fault.
     }
