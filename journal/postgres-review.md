@@ -25,7 +25,7 @@ No order of polls and connections made `SenderAttribution` accept an unlisted se
 
 Its caller had a hole. An unlisted standby that streams from a listed one refused commits only while the listed one answered polls. Once it was silent, commits were acknowledged although both still had connections. It now counts until its own sender ends. The first test passed without the fix: it waited for one poll timeout, and the origin's poll had begun up to 0.2 s later.
 
-An origin whose polls of its own server fail, while its rounds succeed, still misses a new unlisted standby. Refusing then would fail the commits of every loaded server without standbys, and no check can see a standby that is disconnected.
+An origin whose polls of its own server failed, while its rounds succeeded, missed a new unlisted standby. Refusing then would fail the commits of every loaded server without standbys, so [rounds now list the senders](postgres-unlisted-standbys.md). No check can see a standby that is disconnected.
 
 ## The lost round that remains
 
@@ -68,3 +68,16 @@ What held:
 | `StreamSubscriber`, `Relay`, `RelayLog` | A silent subscription resumes after a gap; a fork within a batch | Read. Nothing tested the fork, so `RelayLogTest` is new. |
 
 By reading, a constraint that is added to a domain does not outdate a plan, which then still counts as free of user code. Its writes to cached rows are found anyway. Only a `CHECK` that truncates or alters a table could tell, and PostgreSQL itself assumes that a `CHECK` is immutable.
+
+### The fixes that followed
+
+No defect was found. Only the first attempt was also run: a joined row that changed 17 to 100 times a second gave no `null` and no error in 3,771 reads of a listing and a view that refer to a listing.
+
+| Fix | Attempt | Why it fails |
+|---|---|---|
+| [Recorded absences](listing-references.md#a-reference-to-a-listing-whose-row-comes-and-goes) | A row exists between two steps only through a joined row, or only by the clock | Its root is among the step's either way. |
+| | The referrer is installed after a skipped state | It reflects no state from before its installation. |
+| | The target was behind in between | The invalidation of its prefix raises the absent answer's `validFrom`. |
+| A referrer's changed flags | An origin with the old catalog reads the new version | Each read compares the definition id in its snapshot. |
+| Senders in the round | A receipt needs no new round | The round that sequenced its write followed the commit, and listed them. |
+| Foreign objects in the latest snapshot | The writer has `session_replication_role = replica`, which turns the cascade off | It then invalidates its table. That is safe, but costs each such transaction above `READ COMMITTED` a flush of the table's keys. |
