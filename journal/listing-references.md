@@ -51,7 +51,7 @@ That left the other direction, and we first meant to keep it as a known issue. B
 | Invalidate a referring listing's page whenever one of its roots changes | Every change of stock would invalidate pages. |
 | **A step records a write of a changed root's key if it has no entry** | Chosen. An absent answer then proves an uninterrupted absence, so any earlier answer of the referrer that overlaps it will do. After the probe only the target is read again. |
 
-Steps record these writes only for a listing that a view references. The key of a skipped state is known only if it is the root's primary key, so `install` refuses other references between two listings.
+Steps record these writes only for a listing that a view references. The key of a skipped state is known only if it is the root's primary key, so with another key a `null` between two listings is an error. `install` first refused such references, which broke an existing test of enum and `citext` keys that has no `null` at all.
 
 Single runs of 6 s through a gateway, on a loaded machine. A row that alternates between two ids 18 and 100 times a second gave no `null` and no error in 2,458 reads. With a permanent `null` and an edited referrer, these reads failed:
 

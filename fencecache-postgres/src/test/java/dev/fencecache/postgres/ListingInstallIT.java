@@ -206,15 +206,20 @@ class ListingInstallIT extends ListingFixture {
   }
 
   @Test
-  void refusesReferenceBetweenListingsUnlessTargetHasKeyOfItsRoot() {
+  void claimsNoRecordedAbsenceUnlessTargetHasKeyOfItsRoot() throws SQLException {
     String card =
         """
-        "card": {"table": "product", "key": ["seller_id"], "columns": ["id"],
+        "card": {"table": "product", "key": ["rank"], "columns": ["id"],
                  "join": {"o": {"table": "offer", "on": {"product_id": "id"}}}},
         """;
 
-    assertThatThrownBy(() -> installViews(card + PAGE_OF_CARDS))
-        .hasMessageContaining("view=card must be the primary key");
+    installViews(card + PAGE_OF_CARDS);
+
+    TestOrigin origin = startPrimaryOrigin();
+    awaitListings(origin);
+    assertThat(ViewTemplate.decode(origin.read("cards:1").value()))
+        .matches(template -> template.hasFlag(ViewTemplate.REFERS_TO_LISTING))
+        .matches(template -> !template.hasFlag(ViewTemplate.TARGETS_RECORD_ABSENCE));
   }
 
   @Test

@@ -135,6 +135,18 @@ class ViewExpansionTest {
   }
 
   @Test
+  void failsOnlyNullBetweenListingsIfAbsenceIsNotRecorded() {
+    source.templateFlags = ViewTemplate.IS_LISTING | ViewTemplate.REFERS_TO_LISTING;
+    source.listedPosition = source.putRow("page", "[<detail>]");
+
+    assertThat(expandKey("page").error())
+        .isInstanceOf(FreshnessUnprovenException.class)
+        .hasMessageContaining("primary key");
+    source.putRow("detail", "1");
+    assertThat(getText(expandKey("page"))).isEqualTo("[1]");
+  }
+
+  @Test
   void findsRowOfReferredListingThatReturnsAfterTheProbe() {
     source.templateFlags = ViewTemplate.REFERS_TO_LISTING;
     source.putRow("page", "{<detail>}");

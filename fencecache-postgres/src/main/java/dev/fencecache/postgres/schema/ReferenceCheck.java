@@ -69,13 +69,6 @@ final class ReferenceCheck {
                   target.key().names(),
                   target.describeName(),
                   target.key().describeForm()));
-    } else if (view.listing() != null
-        && target.isSingleRowListing()
-        && !target.canRecordAbsence()) {
-      // Both would skip states, so no two answers could prove a null.
-      throw new IllegalArgumentException(
-          "%s belongs to a listing and refers to another, so the key of %s must be the primary key of its table, without an enum or citext"
-              .formatted(subject, target.describeName()));
     }
     return target;
   }
