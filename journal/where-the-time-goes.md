@@ -164,3 +164,31 @@ The last machines again had the most steal time, 36% to 44%, with a correlation 
 - **The primary's processors.** Its backends need 2.3 times those of plain PostgreSQL and still fall short, and the runner's version query is about a fifth of them. At scale 1, 107 writers waited for `WALWrite`, 55 for `BufferContent` and 48 for a row. The runner's 25 audits also read the whole outbox from its origin, which no user does.
 - **The machines.** Their echo misses both read targets, so only more local hits or fewer packets would help. The cache nodes spend twice as long sending as computing.
 - **Load shedding on stalled clients.** With half of the writes, nearly every failed read was refused by its own client, while the origins refused almost none. Such reads were only late in the first measurement. The 32% in `hot_keys` at scale 1 were not refused by an origin either, and are not explained; the standbys were 500 MB behind then.
+
+## One machine (d5a8ac6f)
+
+`marketplace.json --database postgres --set tls=true --scale 0.5 --cache-count 12 --client-count 12` on a 32-vCPU AMD EPYC VM, with all phases. The tables have the two quiet runs of three. The other lost up to 17% of a phase to steal time, and had 86.3% to 98.6% of reads on time. No run had a violation.
+
+| In `sale` | Limit | Measured | Ratio |
+|---|---|---|---|
+| CPU time per second, all processes | About 6 s, [computed](main-job-profile.md#the-profile-of-fe91e712) | 20.0, 21.2 s | 3.4 |
+| The same, against an echo with the same SQL writes and every key remote | 20.1 s, one run | | 1.0 |
+| Median read | The echo's 1.0 ms | 0.5 ms | 0.5 |
+| p99 | The echo's 6.7 ms | 5.9, 4.6 ms | 0.8 |
+
+| | `sale` | `all_failures` | `zone_loss` | `zone_return` |
+|---|---|---|---|---|
+| Reads on time, % | 99.915, 99.987 | 99.937, 99.909 | 99.971, 99.989 | 97.73, 98.07 |
+| Median, ms | 0.5 | 0.5 | 0.5 | 0.6 |
+| p99, ms | 5.9, 4.6 | 5.3, 5.6 | 5.1, 5.1 | 17.9, 15.7 |
+| Computing in user space, cores | 12.3, 12.6 | 12.1, 12.6 | 9.4, 9.4 | 18.1, 17.8 |
+| In the kernel: sending, wake-ups and interrupts | 5.1, 5.4 | 4.5, 4.7 | 3.7, 3.7 | 6.3, 6.3 |
+| Waiting for the disk | 0.0 | 0.0 | 0.0 | 0.0 |
+| Idle | 10.7, 8.9 | 9.5, 8.9 | 13.9, 13.9 | 5.0, 5.1 |
+| Runnable threads, running or waiting for a core | 39, 35 | 33, 34 | 24, 24 | 56, 54 |
+
+The last five rows are from `/proc/stat` and `/proc/loadavg`. The former samples at timer ticks, and its rows add up to only 26 to 29 of the 32 cores. In the sale, clients with their generators took 7.0 cores, standbys with their origins 5.1, the primary with its origin 4.6, cache nodes 3.5 and relays 0.4.
+
+Slow reads wait for a core, and not for the disk or the protocol: the generators' own lateness is 2.6 to 3.5 ms at p99 in the sale, and 6.6 to 7.3 ms while the zone returns. There, about 30 threads wait on average, because [eleven JVMs and two servers start](zone-return.md) on the same cores.
+
+**Database reads are 2.6 times the release's**, 68 per 1,000 keys against 26, and the target is twice. About five sixths of them are batched refreshes, which each cost about a quarter of a miss.
