@@ -54,6 +54,29 @@ An ahead-of-time cache that was trained with 50 times the reads and the optimizi
 | With them | 282, 269 | 510, 470 |
 | Steady, for comparison | About 195 | About 220 |
 
+### The untuned layouts again
+
+Both workloads at scale 0.1, with 80 nodes and 16 clients on 32 vCPUs, in three runs of f7e2d4be. Percent of reads on time:
+
+| Phase | f7e2d4be | f9cf006c and 53715282, on another host | 2121c4d | 31cc311 |
+|---|---|---|---|---|
+| `rolling_restart`, before the restarts | 99.974, 100.000, 99.952 | 99.993, 99.997 | 99.942 | 100.000 |
+| During them | 98.1 (2.4 cores of steal time), 99.947, 99.82 | 99.916, 99.917 | 98.4 | 99.996 |
+| `flat_popularity`, with lag and a restart | 98.38, 98.37, 99.26 | 99.32, 99.52 | 97.9 | 99.954 |
+
+The last row looked like a regression, so 53715282 and cbac5e66 ran alternately with a quarter of that layout on 8 contended cores. They had 97.7%, 99.1% and 98.9% against 98.3%, 98.1% and 98.9%, with 5.3 to 5.8 cores against 5.4 to 5.7. That shows no regression, but could hide one of half a point.
+
+**What stands in the way is the start of the JVMs.** In one such run, 70% of the phase's late reads fell in the three seconds in which a quarter of the nodes started. A start without TLS takes this CPU time in its first 3 s, as the median of three alternating starts, in ms:
+
+| Options | Process | Event loop | Main thread | C1 | C2 |
+|---|---|---|---|---|---|
+| Those of f7e2d4be | 2,101 | 671 | 362 | 440 | 565 |
+| [Higher thresholds for C2](jvm-options.md), as on the store | 1,701 | 695 | 366 | 422 | 163 |
+| C1 alone, as `run` sets it for 80 nodes | 1,264 | 585 | 314 | 320 | 0 |
+| C1 alone, with ten times the invocation threshold | 1,478 | 812 | 363 | 271 | 0 |
+
+Twenty starts are therefore 25 s of CPU within about two, on a machine with 16 idle cores. The profile of a start has no large part: the configuration takes 8%, linking native functions 5%, and the placement 2%. The gap to 31cc311 remains.
+
 ## What failed
 
 | Change | Result |
