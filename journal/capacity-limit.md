@@ -71,7 +71,7 @@ The last row looked like a regression, so 53715282 and cbac5e66 ran alternately 
 | Options | Process | Event loop | Main thread | C1 | C2 |
 |---|---|---|---|---|---|
 | Those of f7e2d4be | 2,101 | 671 | 362 | 440 | 565 |
-| [Higher thresholds for C2](jvm-options.md), as on the store | 1,701 | 695 | 366 | 422 | 163 |
+| Higher thresholds for C2, [since adopted](zone-return.md) | 1,701 | 695 | 366 | 422 | 163 |
 | C1 alone, as `run` sets it for 80 nodes | 1,264 | 585 | 314 | 320 | 0 |
 | C1 alone, with ten times the invocation threshold | 1,478 | 812 | 363 | 271 | 0 |
 

@@ -157,13 +157,95 @@ With half of the rows and writes (7c2ae6bd), and a real partition of the lost zo
 | Cache nodes | 12 | 25 | 2 | 0 | 22 | 38 | 1.7 |
 | Load machines | 29 | 23 | 2 | 0 | 16 | 30 | 2.3 |
 
-The last machines again had the most steal time, 36% to 44%, with a correlation of -0.94. Those under 5% had 90% to 96% on time in every phase. Neither run had a violation, in 112 and 119 million answers.
+The last machines again had the most steal time, 36% to 44%, with a correlation of -0.94. Those under 5% had 90% to 96% on time in every phase. Neither run had a violation, in 112 and 119 million answers. With half of the writes, nearly every failed read was shed by its own stalled client.
+
+## Third measurement (d5a8ac6f)
+
+59 machines: the first layout with 24 cache nodes of 4 cores, and the origin's autogroup at nice -10. The clients no longer [shed load by its latency](load-shedding.md#removing-the-limiter). The load machines lost about 15% of their time to steal. `zone_loss` is the runner's fault alone, without a partition.
+
+The primary's machine was replaced twice because of its steal time. The first ran plain PostgreSQL (f8ecbe73, five phases) and lost 9% to 20%. The second ran scale 1 and lost 1% to 6%, and then [a run with half of the writes](#with-a-third-of-the-primary-stolen) in which it lost 30% to 49%. A repetition of that was stopped in `steady`, at 31%. The third lost 3% to 12%.
+
+| One second of the sale, in `backlog` | Limit | Measured | Ratio |
+|---|---|---|---|
+| Time of the primary's machine, without its steal time | 0.46 s | 0.87 s: saturated, at 25,100 updates while it catches up | 1.9 |
+| Reads later than 10 ms, with half of the writes | 9.3% and 14%: the echo's 24% and 36%, for 39% remote keys | 11.9% | 0.8 to 1.3 |
+| Reads later than 50 ms | 0.9% and 2.4% | 0.7% | 0.3 to 0.8 |
+
+The echo ran before and after the other runs. With all 400,000 keys remote it had 62% and 49% within 10 ms, and 93% and 87% within 50. Plain PostgreSQL had 99.97% of writes on time in `sale`, and 94.4% in `backlog`, when its steal time was highest.
+
+At scale 1 the primary applies the whole rate between checkpoints, but only 17,800 to 20,700 of 24,300 updates a second after one. It has no capacity left to catch up, so most writes are late:
+
+| Phase | Reads within 10 / 50 ms, % | Failed, % | Median and p99, ms | On time at the median, 90% and last machine, % | Their lateness p99, ms | Writes within 100 ms, % | Visibility p99, ms |
+|---|---|---|---|---|---|---|---|
+| `steady` | 77.3 / 94.60 | 0.5 | 1.4, 379 | 78, 51, 35 | 6.2, 65, 212 | 97.5 | 1,540 |
+| `sale` | 73.6 / 91.03 | 0.2 | 2.0, 408 | 77, 49, 42 | 4.4, 37, 75 | 5.3 | 1,028 |
+| `hot_keys` | 85.6 / 95.56 | 0.2 | 0.7, 224 | 92, 64, 48 | 3.4, 37, 78 | 0.2 | 897 |
+| `backlog` | 81.8 / 95.31 | 0.1 | 1.5, 186 | 90, 55, 48 | 5.7, 31, 55 | 47.9 | 473 |
+| `replica_lag` | 63.3 / 82.44 | 1.6 | 3.4, 786 | 61, 43, 40 | 6.6, 30, 63 | 2.8 | 1,090 |
+| `cache_restart` | 61.0 / 83.54 | 1.6 | 3.6, 815 | 55, 46, 44 | 8.2, 24, 29 | 0.0 | 1,393 |
+| `all_failures` | 58.9 / 83.08 | 2.4 | 4.1, 565 | 54, 46, 45 | 10, 25, 35 | 0.0 | 1,368 |
+| `zone_degraded` | 75.8 / 95.85 | 0.0 | 1.4, 108 | 81, 57, 54 | 5.4, 17, 40 | 0.6 | 285 |
+| `zone_loss` | 77.1 / 96.20 | 0.0 | 1.2, 117 | 80, 60, 50 | 5.9, 25, 133 | 43.3 | 260 |
+| `zone_return` | 77.9 / 91.10 | 3.2 | 1.4, 2,458 | 85, 45, 0 | 6.8, 705, 6,652 | 80.6 | 688 |
+| `recovery` | 78.8 / 89.65 | 3.4 | 1.6, 532 | 88, 51, 5 | 4.6, 46, 1,073 | 49.4 | 293 |
+
+With half of the rows and writes (`--scale 0.5 --read-scale 2`), no read failed in the first nine phases:
+
+| Phase | Reads within 10 / 50 ms, % | Failed, % | Median and p99, ms | On time at the median, 90% and last machine, % | Their lateness p99, ms | Writes within 100 ms, % | Visibility p99, ms |
+|---|---|---|---|---|---|---|---|
+| `steady` | 85.6 / 97.94 | 0.0 | 1.0, 123 | 92, 62, 50 | 3.4, 15, 40 | 99.0 | 146 |
+| `sale` | 86.1 / 98.19 | 0.0 | 1.0, 118 | 94, 61, 52 | 2.7, 15, 42 | 99.0 | 210 |
+| `hot_keys` | 91.9 / 98.72 | 0.0 | 0.6, 62 | 96, 78, 62 | 3.1, 21, 39 | 98.1 | 177 |
+| `backlog` | 88.1 / 99.30 | 0.0 | 0.9, 44 | 94, 67, 61 | 3.6, 13, 16 | 99.3 | 157 |
+| `replica_lag` | 87.0 / 99.10 | 0.0 | 0.9, 48 | 95, 62, 61 | 3.1, 14, 25 | 98.5 | 128 |
+| `cache_restart` | 86.8 / 98.81 | 0.0 | 0.9, 54 | 93, 63, 58 | 3.5, 14, 21 | 98.8 | 142 |
+| `all_failures` | 88.1 / 98.99 | 0.0 | 0.8, 50 | 93, 61, 59 | 3.2, 11, 28 | 97.8 | 167 |
+| `zone_degraded` | 89.8 / 99.72 | 0.0 | 0.7, 34 | 94, 74, 62 | 2.7, 7.8, 11 | 99.7 | 178 |
+| `zone_loss` | 93.0 / 99.97 | 0.0 | 0.7, 22 | 94, 89, 87 | 3.0, 5.2, 7.7 | 99.6 | 137 |
+| `zone_return` | 85.9 / 95.55 | 2.6 | 0.9, 1,556 | 92, 62, 3 | 3.9, 121, 6,783 | 92.3 | 171 |
+| `recovery` | 87.5 / 96.02 | 1.9 | 0.8, 324 | 95, 66, 20 | 3.2, 81, 143 | 81.6 | 254 |
+
+| Role, in `backlog` | Computing | Sending | The runner | Disk wait | Steal | Idle | Run queue |
+|---|---|---|---|---|---|---|---|
+| Primary, plain PostgreSQL, scale 1 | 29 | 16 | 2 | 1 | 20 | 33 | 4.4 |
+| Primary, scale 1 | 71 | 14 | 2 | 0 | 1 | 11 | 7.2 |
+| Primary, half of the writes | 47 | 18 | 2 | 1 | 5 | 28 | 1.5 |
+| Standbys, the same run | 27 | 13 | 1 | 1 | 7 | 50 | 0.4 |
+| Relays | 7 | 15 | 2 | 0 | 22 | 54 | 1.0 |
+| Cache nodes | 11 | 23 | 1 | 0 | 16 | 49 | 0.7 |
+| Load machines | 27 | 21 | 1 | 0 | 15 | 35 | 1.7 |
+
+The last machines had up to 46% steal time, with a correlation of -0.70. The very last had little, but was 81% to 94% busy with the same reads for which others needed half of their time. Machines under 5% had 92% to 98% on time, and 86% in `zone_return`. None of the three complete runs had a violation, in 118 to 121 million answers each.
+
+### Why reads fail
+
+Thousands of keys at scale 1. A refusal by the primary reaches all readers of its lease, and starts a backoff, so it fails more keys than it names.
+
+| Phases | Failed keys | Refused at a client's own limit | Refused by the primary's origin |
+|---|---|---|---|
+| `steady` to `backlog` | 74 | 69 | 0 |
+| `replica_lag` to `all_failures` | 616 | 33 | 261 |
+| `zone_degraded`, `zone_loss` | 2 | 2 | 0 |
+| `zone_return`, `recovery` | 407 | 344 | 0 |
+
+Nearly all of the clients' own refusals were on the one saturated load machine, where the compilers ran on a core throughout and three event loops on average waited for one.
+
+**The 32% in `hot_keys` of the second measurement** did not recur: 0.2% failed. That run's counters explain it, and the earlier reading that no origin had refused was wrong. 96% of the failures fell in the phase's first 13 s:
+
+1. The saturated primary's origin missed its probes, and the fallback origin took over as the phase began.
+2. The relays changed their primary 346 times and fell up to 12 s behind. Cache nodes could prove no freshness for up to 9 s, so 833,000 reads bypassed them.
+3. The standbys were up to 8 s behind with the WAL, so they could not serve those reads.
+4. The primary's origin refused 450,000 reads, and the clients' backoff 970,000 more. The limiter was active too; its share was not counted.
+
+### With a third of the primary stolen
+
+This run with half of the writes saturated the primary at 10,000 of 12,200 updates a second, and no phase from `sale` on had 1% of writes on time. Reads had 48% to 69% within 10 ms and 72% to 91% within 50. In `backlog` 12.8% failed, by steps 2 to 4 above without a takeover: the relays were throttled, 593,000 reads bypassed the caches, and the standbys were up to 25 s behind. In the other phases 0.1% to 4.5% failed.
 
 ## What stands in the way
 
-- **The primary's processors.** Its backends need 2.3 times those of plain PostgreSQL and still fall short, and the runner's version query is about a fifth of them. At scale 1, 107 writers waited for `WALWrite`, 55 for `BufferContent` and 48 for a row. The runner's 25 audits also read the whole outbox from its origin, which no user does.
-- **The machines.** Their echo misses both read targets, so only more local hits or fewer packets would help. The cache nodes spend twice as long sending as computing.
-- **Load shedding on stalled clients.** With half of the writes, nearly every failed read was refused by its own client, while the origins refused almost none. Such reads were only late in the first measurement. The 32% in `hot_keys` at scale 1 were not refused by an origin either, and are not explained; the standbys were 500 MB behind then.
+- **The primary's processors.** At scale 1 its backends need 5.0 cores against 2.3 with plain PostgreSQL, and the machine 7.0 of 8 against 3.6. In `backlog`, 90 writers waited for `WALWrite`, 48 for a row and 37 for `BufferContent`, against 32, 4 and 0. The runner's version query was about a fifth of the backends' time when it was last profiled. A saturated primary also sends its WAL late, so the standbys fall up to 48 s behind, its origin gets the misses, and 1.6% to 2.4% of reads fail. A primary of 16 cores should avoid both; none was available.
+- **The machines.** Their echo misses both read targets, and the reads are within 1.3 times of it, so only more local hits or fewer packets would help. The cache nodes spend twice as long sending as computing.
+- **Cold clients.** When a zone returns, four clients start on each machine of 4 cores and get their full load at once. Their compilers take 1.2 to 1.5 cores for over 30 s. The slowest machine then has 3% of its reads on time, and 2.6% of all reads fail. A load balancer that raises a new client's share gradually should avoid that; the runner has none.
 
 ## One machine (d5a8ac6f)
 
