@@ -173,7 +173,7 @@ The primary's machine was replaced twice because of its steal time. The first ra
 
 The echo ran before and after the other runs. With all 400,000 keys remote it had 62% and 49% within 10 ms, and 93% and 87% within 50. Plain PostgreSQL had 99.97% of writes on time in `sale`, and 94.4% in `backlog`, when its steal time was highest.
 
-At scale 1 the primary applies the whole rate between checkpoints, but only 17,800 to 20,700 of 24,300 updates a second after one. It has no capacity left to catch up, so most writes are late:
+At scale 1 the primary applies 22,600 to 25,100 of the 24,300 updates a second between checkpoints, and 17,800 to 20,700 after one. It has no capacity left to catch up, so most writes are late:
 
 | Phase | Reads within 10 / 50 ms, % | Failed, % | Median and p99, ms | On time at the median, 90% and last machine, % | Their lateness p99, ms | Writes within 100 ms, % | Visibility p99, ms |
 |---|---|---|---|---|---|---|---|
@@ -228,7 +228,7 @@ Thousands of keys at scale 1. A refusal by the primary reaches all readers of it
 | `zone_degraded`, `zone_loss` | 2 | 2 | 0 |
 | `zone_return`, `recovery` | 407 | 344 | 0 |
 
-Nearly all of the clients' own refusals were on the one saturated load machine, where the compilers ran on a core throughout and three event loops on average waited for one.
+By the machines' error counts, nearly all of the clients' own refusals were on the one saturated load machine, where the compilers ran on a core throughout and three event loops on average waited for one.
 
 **The 32% in `hot_keys` of the second measurement** did not recur: 0.2% failed. That run's counters explain it, and the earlier reading that no origin had refused was wrong. 96% of the failures fell in the phase's first 13 s:
 
@@ -243,7 +243,7 @@ This run with half of the writes saturated the primary at 10,000 of 12,200 updat
 
 ## What stands in the way
 
-- **The primary's processors.** At scale 1 its backends need 5.0 cores against 2.3 with plain PostgreSQL, and the machine 7.0 of 8 against 3.6. In `backlog`, 90 writers waited for `WALWrite`, 48 for a row and 37 for `BufferContent`, against 32, 4 and 0. The runner's version query was about a fifth of the backends' time when it was last profiled. A saturated primary also sends its WAL late, so the standbys fall up to 48 s behind, its origin gets the misses, and 1.6% to 2.4% of reads fail. A primary of 16 cores should avoid both; none was available.
+- **The primary's processors.** At scale 1 its backends need 5.0 cores against 2.3 with plain PostgreSQL, and the machine 7.0 of 8 against 3.6. In `backlog`, 90 writers waited for `WALWrite`, 48 for a row and 37 for `BufferContent`, against 32, 4 and 0. The runner's version query was about a fifth of the backends' time when it was last profiled. While the standbys lag, the saturated primary cannot serve their misses, and 1.6% to 2.4% of reads fail. They lag by the injected 8 s, and by up to 48 s after a checkpoint's burst of WAL. A primary of 16 cores should avoid both; none was available.
 - **The machines.** Their echo misses both read targets, and the reads are within 1.3 times of it, so only more local hits or fewer packets would help. The cache nodes spend twice as long sending as computing.
 - **Cold clients.** When a zone returns, four clients start on each machine of 4 cores and get their full load at once. Their compilers take 1.2 to 1.5 cores for over 30 s. The slowest machine then has 3% of its reads on time, and 2.6% of all reads fail. A load balancer that raises a new client's share gradually should avoid that; the runner has none.
 
