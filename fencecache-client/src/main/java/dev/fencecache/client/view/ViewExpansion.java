@@ -142,13 +142,6 @@ public final class ViewExpansion {
       repeatRead(tree, target);
     } else if (isAbsenceUninterrupted(referrer, target)) {
       checkOverlap(tree, referrer, target);
-    } else if (referrer.hasTemplateFlag(ViewTemplate.IS_LISTING)
-        && referrer.hasTemplateFlag(ViewTemplate.REFERS_TO_LISTING)) {
-      // Both can skip states, so no two answers prove a moment with the reference and no row.
-      tree.error =
-          new FreshnessUnprovenException(
-              "a null reference of a listing cannot be proven unless each listing that it refers to"
-                  + " has its table's primary key, without an enum or citext, as its key");
     } else if (canListingLag(referrer, target)) {
       repeatReadAfterProbe(tree, referrer, target);
       repeatReadAfterProbe(tree, target, referrer);
@@ -158,6 +151,13 @@ public final class ViewExpansion {
     } else if (referrer.getAnswer().validThrough() < target.earliestValidFrom) {
       raiseRepeatFloor(target);
       repeatRead(tree, referrer);
+    } else if (referrer.hasTemplateFlag(ViewTemplate.IS_LISTING)
+        && referrer.hasTemplateFlag(ViewTemplate.REFERS_TO_LISTING)) {
+      // Both can skip states, so no two answers prove a moment with the reference and no row.
+      tree.error =
+          new FreshnessUnprovenException(
+              "a null reference of a listing cannot be proven unless each listing that it refers to"
+                  + " has its table's primary key, without an enum or citext, as its key");
     }
   }
 

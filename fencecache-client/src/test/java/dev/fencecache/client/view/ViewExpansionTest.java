@@ -147,6 +147,16 @@ class ViewExpansionTest {
   }
 
   @Test
+  void rereadsOlderListingBeforeFailingIfAbsenceIsNotRecorded() {
+    source.templateFlags = ViewTemplate.IS_LISTING | ViewTemplate.REFERS_TO_LISTING;
+    source.cachedPositions.put("detail", source.position);
+    source.putRow("detail", "1");
+    source.putRow("page", "[<detail>]");
+
+    assertThat(getText(expandKey("page"))).isEqualTo("[1]");
+  }
+
+  @Test
   void findsRowOfReferredListingThatReturnsAfterTheProbe() {
     source.templateFlags = ViewTemplate.REFERS_TO_LISTING;
     source.putRow("page", "{<detail>}");
