@@ -330,6 +330,7 @@ class SqlActor(Actor):
         call.interface, call.start = "sql", time.monotonic()
         try:
             self.postgres.run_sql(self.postgres.primary, sql, "shop")
+            call.is_visible = call.error == "INDETERMINATE"
         except subprocess.SubprocessError:
             call.error = "INDETERMINATE"
         call.end = time.monotonic()

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from harness import FENCECACHE, find_free_port, wait_until
 
-from .connections import HOST, ApplicationConnection, Connection, HttpConnection, RespConnection
+from .connections import HOST, ApplicationConnection, Connection, RespConnection, UnixHttpConnection
 
 HOSTS = ["host-1", "host-2"]
 WEB_INTERFACES = ["django", "express", "spring"]
@@ -115,7 +115,7 @@ class ApplicationHost:
         name = self.directory.name
         if interface in WEB_INTERFACES:
             return ApplicationConnection(interface, name, self.ports[interface])
-        connection_type = RespConnection if interface == "resp" else HttpConnection
+        connection_type = RespConnection if interface == "resp" else UnixHttpConnection
         connection = connection_type(name, self.directory / f"{interface}.sock")
         # A new connection joins its host's session without a probe.
         connection.opened_at = None

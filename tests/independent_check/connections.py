@@ -6,9 +6,11 @@ import json
 import math
 import socket
 import ssl
+import threading
 import time
 import urllib.parse
 from abc import ABC, abstractmethod
+from contextlib import suppress
 from itertools import chain
 from pathlib import Path
 from typing import Any
@@ -107,7 +109,7 @@ class Connection(ABC):
         for call in calls:
             call.start, call.synced_at = start, self.synced_at
         try:
-            self.socket.sendall("".join(map(self.encode_call, calls)).encode())
+            self.send_requests("".join(map(self.encode_call, calls)).encode())
             for call in calls:
                 self.receive_reply(call)
                 call.end = time.monotonic()
@@ -119,6 +121,9 @@ class Connection(ABC):
                 if not call.end:
                     call.error = "NO_REPLY" if isinstance(error, TimeoutError) else "DISCONNECTED"
                     call.end = time.monotonic()
+
+    def send_requests(self, requests: bytes) -> None:
+        self.socket.sendall(requests)
 
     def read_line(self) -> str:
         line = self.reader.readline()
@@ -377,6 +382,17 @@ class HttpConnection(Connection):
             call.answers += decode_answers(key, value, result.get("version"), age_s)
         elif call.error != "HISTORYCHANGED":
             call.error, call.message = result["error"], result["message"]
+
+
+class UnixHttpConnection(HttpConnection):
+    """Sends while it reads. HTTP has no read-ahead, and a pipeline can exceed a Unix socket's buffers both ways."""
+
+    def send_requests(self, requests: bytes) -> None:
+        def send_until_closed() -> None:
+            with suppress(OSError):
+                self.socket.sendall(requests)
+
+        threading.Thread(target=send_until_closed, daemon=True).start()
 
 
 class CookieJar:

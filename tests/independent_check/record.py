@@ -80,6 +80,8 @@ class Call:
     versions: list[int] = field(default_factory=list)
     error: str | None = None
     message: str = ""
+    # A crash can undo this commit, but it cannot take effect after `end`.
+    is_visible: bool = False
 
     def create_resend(self) -> "Call":
         return Call(

@@ -48,6 +48,11 @@ class Transaction:
     start: float
     # The first acknowledgement or read of any of its writes; infinite if there is none.
     committed_by: float = math.inf
+    # The end of an asynchronous commit, which binds no read because a crash can undo it.
+    visible_by: float = math.inf
+
+    def get_latest_commit_time(self) -> float:
+        return min(self.committed_by, self.visible_by)
 
 
 @dataclass(eq=False)
@@ -62,7 +67,7 @@ class State:
         return Floor(self.transaction.start, self.version or 0)
 
     def meets_floor(self, floor: Floor) -> bool:
-        return self.transaction.committed_by >= floor.start and (
+        return self.transaction.get_latest_commit_time() >= floor.start and (
             self.version is None or self.version >= floor.version
         )
 
@@ -71,16 +76,16 @@ class StateIndex:
     """Finds the states of one key that can have been committed within a period, without a scan of all."""
 
     def __init__(self, states: list[State]) -> None:
-        self.unconfirmed = [state for state in states if state.transaction.committed_by == math.inf]
+        self.unconfirmed = [state for state in states if state.transaction.get_latest_commit_time() == math.inf]
         self.confirmed = sorted(set(states) - set(self.unconfirmed), key=lambda state: state.transaction.start)
         self.starts = [state.transaction.start for state in self.confirmed]
-        self.latest_commits = list(accumulate((state.transaction.committed_by for state in self.confirmed), max))
+        self.latest_commits = list(accumulate((s.transaction.get_latest_commit_time() for s in self.confirmed), max))
 
     def list_states(self, after: float, before: float) -> list[State]:
         candidates = self.confirmed[bisect_left(self.latest_commits, after):bisect_left(self.starts, before)]
         return [
             state for state in candidates + self.unconfirmed
-            if state.transaction.start < before and state.transaction.committed_by >= after
+            if state.transaction.start < before and state.transaction.get_latest_commit_time() >= after
         ]
 
 
@@ -106,6 +111,8 @@ class History:
     def add_transaction(self, attempts: list[Call]) -> Transaction:
         first = attempts[0]
         transaction = self.transactions[first.transaction_id] = Transaction(attempts, first.start)
+        if first.is_visible:
+            transaction.visible_by = first.end
         for write in first.writes:
             state = self.states[first.transaction_id, write.key] = State(transaction, write.body)
             self.states_by_key[write.key].append(state)

@@ -79,6 +79,13 @@ class CheckerTest(unittest.TestCase):
         self.add_read(33, "refused")
         self.assert_violations("answer_is_committed")
 
+    def test_asynchronous_delete_explains_later_absence(self) -> None:
+        self.add_commit(5, None, None, error="INDETERMINATE")
+        self.add_read(20, None)
+        self.assert_violations()
+        self.record.calls[-2].is_visible = True
+        self.assert_violations("bounded_staleness", "bounded_staleness_at_return")
+
     def test_own_write_is_missed(self) -> None:
         self.add_read(11, "old", actor="writer")
         self.assert_violations("read_your_writes")
