@@ -24,4 +24,4 @@ The short warm-up overstates the gap. Our client was still compiling after it, f
 | Each commit wakes the writer's event loop | That loop had 11% of the client's samples | None: polling for commits would delay them |
 | Kernel time, mostly sends and wake-ups | 30% of each side's samples | None: shared memory served only one host |
 
-The three changes were not timed one by one. [Benchmarks](../docs/benchmarks.md) has the result of all of them.
+The three changes were not timed one by one. [Benchmarks](earlier-benchmarks.md#cost-per-call) has the result of all of them.

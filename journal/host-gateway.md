@@ -23,7 +23,7 @@ The gateway used to refuse only the roster's key, since its node credential coul
 
 ## The sale from blocking workers
 
-[The benchmarks](../docs/benchmarks.md#blocking-callers) have the figures. Of the gateway run's 163 µs per key, the workers take 59, the gateway 45, the store 47 and the cache nodes 10; 94% of keys are near hits. The gateway's share is over twice its cost per request in a closed loop, where many requests share a wake-up.
+[The benchmarks](earlier-benchmarks.md#blocking-callers) have the figures. Of the gateway run's 163 µs per key, the workers take 59, the gateway 45, the store 47 and the cache nodes 10; 94% of keys are near hits. The gateway's share is over twice its cost per request in a closed loop, where many requests share a wake-up.
 
 Writes were the weak point. A worker is blocked for a permit and then for a commit, so 32 of them sustain the host's 2,075 writes a second only if an edit takes under 15 ms. In two runs, 0% and 95% of writes were on time. The log had 185 entries a second, and an edit took four entries' time: each call arrived just after an entry had left, waited for it, and then for its own.
 

@@ -1,6 +1,6 @@
 # The flash sale with 100 clients, run by run
 
-[Benchmarks](../docs/benchmarks.md#on-separate-machines) has the method and the summary of 8ff3121.
+[Benchmarks](earlier-benchmarks.md#on-separate-machines) has the method and the summary of 8ff3121.
 
 | Phase | On time, % | 31cc311 | Valkey with tracking | Writes within 100 ms | 31cc311 |
 |---|---|---|---|---|---|

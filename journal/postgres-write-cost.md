@@ -111,6 +111,25 @@ These gains are too small to show in wall time, and do not let an 8-core primary
 
 What stands in the way is the same as above. Each key's version needs two index descents, 20 of its 35, and each recorded row needs its own `INSERT` until a statement trigger can be trusted to fire.
 
+A bulk `INSERT` into a table in three views runs 299 thousand instructions a row against 46. Index searches and inserts alone are about 140, so no change to the trigger's code reaches 2.5 times.
+
+## The benchmarks under steal time
+
+The benchmarks of d5a8ac6f ran twice on 8 vCPUs, because the first series had 7% to 14% steal time. The manual has the second, and both for listings. Medians of three runs:
+
+| Ratio to the reference | First series | Second |
+|---|---|---|
+| SQL updates: uniform, Zipf | 0.82, 0.78 | 0.66, 0.79 |
+| Bulk `INSERT`, `UPDATE` | 4.8, 3.4 | 4.9, 3.3 |
+| One commit | 6.4 (8.5 ms) | 10.5 (4.1 ms) |
+| Pipeline: shared, unshared | 1.43, 0.29 | 1.34, 0.21 |
+| One's own SQL write | 5.1 | 5.2 |
+| One miss | 17.8 (3.8 ms) | 9.8 (1.2 ms) |
+| 1,500 partitions | 2.4 (one run) | 4.9 |
+| Gateway: `GET`, pipeline, `MGET`, HTTP | 0.69, 1.27, 1.04, 1.20 | 0.89, 1.68, 1.02, 1.19 |
+
+**Wrong guess:** that the miss had regressed from 0.85 ms. With a busy loop of idle priority on each vCPU, which keeps it from halting, a miss took 0.76 ms and the `SELECT` 0.08 ms. So its ten wake-ups set its latency on this host. We then ran other benchmarks with those loops and discarded the results: a plain commit took 4 ms, probably one timer tick, which made the commit's ratio 1.8.
+
 ## The write ramp
 
 Three alternating runs of the steps from 27,400 rows a second, at commit b424abe8 on a quiet 32-core machine:
