@@ -126,7 +126,10 @@ The benchmarks of d5a8ac6f ran twice on 8 vCPUs, because the first series had 7%
 | One's own SQL write | 5.1 | 5.2 |
 | One miss | 17.8 (3.8 ms) | 9.8 (1.2 ms) |
 | 1,500 partitions | 2.4 (one run) | 4.9 |
+| Views: pages at Zipf and uniform; the four edit rates | 7.2, 2.3; 0.50 to 0.76 | 8.1, 2.3; 0.47 to 0.76 |
 | Gateway: `GET`, pipeline, `MGET`, HTTP | 0.69, 1.27, 1.04, 1.20 | 0.89, 1.68, 1.02, 1.19 |
+
+The pages' ratios are half of the earlier 14.6 and 4.9, which ran on 32 vCPUs, and one blocking caller takes 1.65 times Jedis's CPU instead of 1.0. No earlier commit ran beside these, so we cannot tell the machine's share from the code's. The trigger is not the cause of the lower update rate: an upsert of one row runs 222 thousand instructions at both 681c5cc5 and d5a8ac6f.
 
 **Wrong guess:** that the miss had regressed from 0.85 ms. With a busy loop of idle priority on each vCPU, which keeps it from halting, a miss took 0.76 ms and the `SELECT` 0.08 ms. So its ten wake-ups set its latency on this host. We then ran other benchmarks with those loops and discarded the results: a plain commit took 4 ms, probably one timer tick, which made the commit's ratio 1.8.
 
