@@ -199,3 +199,53 @@ Failures of the check itself:
 3. At a load average of 200, `fencecache get` printed nothing in one check of single requests. The check keeps neither the exit code nor the error, so a timeout is only
    the likely cause. It passed at 90.
 4. Checking 408,249 answers with listings took over 4.5 CPU minutes, because a count matches every state of a row. An index by time made that 3.2, which is still slow.
+
+### The repeat
+
+`scripts/test --slow test_recorded_histories.py` runs every phase with zones, applications and listings, in ten shards. Six of them ran at `36bf6ee0`:
+
+| Shards | Phases | Calls | Answers | Commits | Highest staleness | Violations |
+|---|---|---|---|---|---|---|
+| Two on PostgreSQL | 19 | 267,334 | 680,858 | 26,789 | 4.24 s | 0 |
+| Two on the store | 19 | 304,965 | 369,032 | 25,199 | 3.73 s | 6 `error_is_typed` |
+| Patroni, `promotion` | 4 | 34,437 | 83,017 | 2,619 | 3.78 s | 0 |
+
+The six were one HTTP pipeline without a reply, and the recorder's mistake. It sent a 500 KB write behind a large read before it read anything, which filled a
+Unix socket both ways. The gateway promises read-ahead only for RESP. A script reproduced the stall, and got both replies when it read while sending, as the recorder now does.
+
+The checker also became stricter. An asynchronous SQL commit had counted as possibly applied at any later time, so one such delete excused every later absence of its
+row. It now cannot take effect after its call. The runs above had the looser rule, and those below the stricter one.
+
+**The first attempt at the whole repeat gave no result.** At `d5a8ac6f`, 14 jobs at once on 16 cores reached a load average of 350. Their set-up took about 10 minutes, two timed out
+in `no_fault`, only `browser` passed, and the run was stopped. A shard costs 5 to 25 CPU minutes, so all of them need more than 16 cores or 10 minutes.
+
+The second attempt ran four to six clusters at a time, with the JVMs' optimizing compiler off to save CPU, and left out the longest phases. All but `promotion` had zones and applications, and on PostgreSQL listings.
+
+| Product | Part | Phases | Calls | Answers | Commits | Highest staleness | Violations |
+|---|---|---|---|---|---|---|---|
+| `fd97e4d1` | PostgreSQL | `isolate_readers`, `backlog_and_lag`, `replace_host_gateways`, `pause_primary`, `crash_postgres`, `promote_standby`, `bulk_write`, `rewrite_table` | 67,081 | 169,820 | 7,031 | 3.50 s | 0 |
+| `fd97e4d1` | PostgreSQL | `cut_invalidations`, `isolate_primary`, `kill_each_role`, `isolate_zones`, `random_links`, `lose_standby`, `restart_postgres` | 58,201 | 146,607 | 6,617 | 2.72 s | 0 |
+| `fd97e4d1` | PostgreSQL | `pause_each_role`, `pause_relays`, `kill_primary`, `separate_gateways`, `cut_feed`, `crash_standby`, `disable_trigger` | 43,244 | 102,709 | 4,512 | 4.21 s | 0 |
+| `fd97e4d1` | Patroni | `switch_leader`, `lose_leader_and_zone` | 16,900 | 37,741 | 1,778 | 0.19 s | 0 |
+| `fd97e4d1` | Patroni | `lose_synchronous_standby`, `disconnect_leader` | 26,598 | 64,947 | 2,254 | 0.26 s | 0 |
+| `fd97e4d1` | `promotion` | All | 14,064 | 26,267 | 416 | 4.13 s | 0 |
+| `fd97e4d1` | `restores` | All | 44,988 | 117,678 | 3,744 | 3.11 s | **1** |
+| `fd97e4d1` | Store | `isolate_primary`, `cut_invalidations`, `separate_gateways`, `kill_each_role`, `isolate_zones`, `kill_primary_group`, `restore_backup` | 106,297 | 117,774 | 8,480 | 4.04 s | 0 |
+| `fd97e4d1` | Store | `isolate_readers`, `pause_primary`, `backlog_and_lag`, `wipe_primary`, `replace_host_gateways` | 57,361 | 70,052 | 5,431 | 4.03 s | 0 |
+| `76830a5f`, the last product change | PostgreSQL | `cut_invalidations`, `kill_primary`, `isolate_readers` | 25,639 | 65,878 | 2,517 | 4.01 s | 0 |
+
+At `fd97e4d1` the 29 checks of single requests passed. Behind the faulty proxy, with two gateways killed, the four libraries made 2,923 edits on PostgreSQL and 4,086 on the store, with no violation.
+
+**The violation is a defect of the Java client, and is [open](../docs/known-issues.md#the-java-client).** A session committed a row, a restore lost it, and its next `getAll` failed another key with
+`HistoryChangedException` but returned the older row (`session_holds_near_change`). Each key is an operation of its own. The first to see the change runs the listener, whose acknowledgement resets the
+floors for the others. `BatchRead` should fail every key once one has that error.
+
+### Not covered
+
+- In the second attempt: `lose_zones`, `drain_zones`, `change_members`, `rolling_restart`, `pause_beyond_retention` and `separate_two_gateways` on either database; 11 more phases of the store; TLS under faults; `browser`.
+- At `76830a5f`, which changes only references between listings: everything but the three phases above.
+- Load above about 1,000 calls a second, and so the batching, forwarding and refusals that only high rates start. The workloads' own checker covers those.
+- The frameworks' fallback to the database, their detection of SQL writes, Django's view classes, and overlapping requests of one user.
+- Listings with `distinct`, ancestors or references; a redefinition under load; aggregates other than a count.
+- Nodes on separate hosts, apart from `test_patroni.py`, of whose slow tests only three ran. Zones are lost by stopping and killing processes, and no partition cuts off the Spring applications.
+- Power loss, upgrades, poolers, and the clocks of clients.
