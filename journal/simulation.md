@@ -70,3 +70,7 @@ None of the 100,000 seeds failed. They took 25 minutes and checked 331,986,445 r
 The last two rows compare each range that is sent to a client with the previous one, so two concurrent reporters count too.
 
 Seeds 20,000,001 to 20,100,000 had passed at d86e2504, which lacks only the spacing of feed frames.
+
+## Two commits at one instant
+
+Two of 10,000 new seeds (44004252 and 44005255) reported a reverted edit. `PermitChecker` identified a commit by its position and time. Transactions that arrive in one packet share both when positions are not exact, so a write was attributed to another edit with a later permit. The checker now also matches the key and value. Both seeds passed with unchanged digests, so the runs were the same.

@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Checks {@link Invariant#LATER_EDIT_IS_NOT_REVERTED} in the database's own record of its writes.
@@ -28,9 +27,17 @@ public final class PermitChecker {
           .filter(write -> write.value() != null)
           .toList();
     }
+
+    boolean containsWrite(CommittedWrite committed) {
+      return writes.stream()
+          .anyMatch(
+              write ->
+                  write.key().equals(committed.key())
+                      && Arrays.equals(write.value(), committed.value()));
+    }
   }
 
-  /** Identifies a commit within a history. */
+  /** Transactions that arrive together can share both, if positions are not exact. */
   private record Commit(long position, long committedAtNanos) {
     static Commit of(CommittedWrite write) {
       return new Commit(write.position(), write.committedAtNanos());
@@ -51,15 +58,18 @@ public final class PermitChecker {
   /** Checks every commit of every added edit, in each history. */
   public void checkEdits() {
     for (SimulatedHistory history : answers.getHistories()) {
-      var editsByCommit = new HashMap<Commit, Edit>();
+      var editsByCommit = new HashMap<Commit, List<Edit>>();
       for (Edit edit : edits) {
-        edit.findMarkers(history).forEach(marker -> editsByCommit.put(Commit.of(marker), edit));
+        for (CommittedWrite marker : edit.findMarkers(history)) {
+          editsByCommit.computeIfAbsent(Commit.of(marker), _ -> new ArrayList<>()).add(edit);
+        }
       }
       edits.forEach(edit -> checkEdit(edit, history, editsByCommit));
     }
   }
 
-  private void checkEdit(Edit edit, SimulatedHistory history, Map<Commit, Edit> editsByCommit) {
+  private void checkEdit(
+      Edit edit, SimulatedHistory history, Map<Commit, List<Edit>> editsByCommit) {
     List<CommittedWrite> markers = edit.findMarkers(history);
     if (markers.isEmpty()) {
       return;
@@ -79,14 +89,14 @@ public final class PermitChecker {
       Commit commit,
       Write write,
       SimulatedHistory history,
-      Map<Commit, Edit> editsByCommit) {
+      Map<Commit, List<Edit>> editsByCommit) {
     for (CommittedWrite committed : history.getWrites(write.key())) {
       Commit otherCommit = Commit.of(committed);
       if (otherCommit.equals(commit)) {
         if (Arrays.equals(committed.value(), write.value())) {
           return;
         }
-      } else if (isLater(otherCommit, editsByCommit.get(otherCommit), edit)) {
+      } else if (findOrderNanos(committed, editsByCommit) > edit.drawEndNanos) {
         throw createViolation(
             edit,
             "has reverted the write to key=%s at position=%d"
@@ -97,9 +107,13 @@ public final class PermitChecker {
   }
 
   /** A write without a permit is ordered when it is applied. */
-  private static boolean isLater(Commit commit, @Nullable Edit committedEdit, Edit edit) {
-    return (committedEdit == null ? commit.committedAtNanos : committedEdit.drawStartNanos)
-        > edit.drawEndNanos;
+  private static long findOrderNanos(
+      CommittedWrite committed, Map<Commit, List<Edit>> editsByCommit) {
+    return editsByCommit.getOrDefault(Commit.of(committed), List.of()).stream()
+        .filter(edit -> edit.containsWrite(committed))
+        .mapToLong(Edit::drawStartNanos)
+        .max()
+        .orElse(committed.committedAtNanos());
   }
 
   private static InvariantViolationException createViolation(Edit edit, String detail) {

@@ -36,6 +36,19 @@ class PermitCheckerTest {
   }
 
   @Test
+  void acceptsLaterEditOfAnotherKeyAtTheSamePositionAndTime() {
+    List<Write> first = addEdit(1, 2);
+    List<Write> second = addEdit(10, 20);
+    List<Write> unrelated = List.of(new Write(Key.of("edit:25"), new byte[1], Write.ANY_VERSION));
+    checker.addEdit(new PermitChecker.Edit(new Permit(1, 25), 25, 30, unrelated));
+    commitWrites(40, unrelated);
+    commitWrites(40, first);
+    commitWrites(50, second);
+
+    assertThatCode(checker::checkEdits).doesNotThrowAnyException();
+  }
+
+  @Test
   void rejectsCommitAfterEditOfLaterDraw() {
     commitWrites(40, addEdit(25, 30));
     commitWrites(50, addEdit(10, 20));
