@@ -236,7 +236,7 @@ The second attempt ran four to six clusters at a time, with the JVMs' optimizing
 
 At `fd97e4d1` the 29 checks of single requests passed. Behind the faulty proxy, with two gateways killed, the four libraries made 2,923 edits on PostgreSQL and 4,086 on the store, with no violation.
 
-**The violation is a defect of the Java client, and is [open](../docs/known-issues.md#the-java-client).** A session committed a row, a restore lost it, and its next `getAll` failed another key with
+**The violation is a defect of the Java client, since fixed: that error now fails every key of its call.** A session committed a row, a restore lost it, and its next `getAll` failed another key with
 `HistoryChangedException` but returned the older row (`session_holds_near_change`). Each key is an operation of its own. The first to see the change runs the listener, whose acknowledgement resets the
 floors for the others. `BatchRead` should fail every key once one has that error.
 

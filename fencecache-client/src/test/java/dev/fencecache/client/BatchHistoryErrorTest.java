@@ -6,10 +6,9 @@ import dev.fencecache.client.exception.HistoryChangedException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The expected failure of a known issue. Once it is fixed, both keys must have the error. */
 class BatchHistoryErrorTest {
   @Test
-  void failsOnlyFirstKeyIfListenerAcknowledges() {
+  void failsEveryKeyIfListenerAcknowledges() {
     var cluster = new FakeCluster();
     FenceCacheClient client =
         cluster.startClient(
@@ -20,6 +19,6 @@ class BatchHistoryErrorTest {
 
     assertThat(cluster.awaitResult(client.getAllAsync(List.of("b", "a"))))
         .extracting(result -> result.getError() instanceof HistoryChangedException)
-        .containsExactly(true, false);
+        .containsExactly(true, true);
   }
 }

@@ -3,12 +3,14 @@ package dev.fencecache.client.view;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.read.ReadOutcome;
 import dev.fencecache.client.exception.FreshnessUnprovenException;
+import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.ViewTemplate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -279,6 +281,13 @@ public final class ViewExpansion {
         keys,
         partRequirement,
         outcomes -> {
+          for (ReadOutcome outcome : outcomes) {
+            // Other parts can be read after the session has discarded its lost floors.
+            if (outcome.error() instanceof HistoryChangedException change) {
+              callback.accept(Collections.nCopies(roots.size(), new ViewOutcome(null, change)));
+              return;
+            }
+          }
           for (int index = startIndex; index < endIndex; index++) {
             queuedParts
                 .get(index)

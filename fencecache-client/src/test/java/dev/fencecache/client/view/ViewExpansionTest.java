@@ -8,6 +8,7 @@ import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.UncheckedAnswers;
 import dev.fencecache.client.engine.read.ReadOutcome;
 import dev.fencecache.client.exception.FreshnessUnprovenException;
+import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.RequestRejectedException;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
@@ -268,6 +269,16 @@ class ViewExpansionTest {
   }
 
   @Test
+  void failsEveryViewAfterAHistoryChange() {
+    source.putRow("page1", "{<seller>}");
+    source.putRow("page2", "{<lost>}");
+
+    assertThat(expandKeys(ReadRequirement.DEFAULT, "page1", "page2"))
+        .hasSize(2)
+        .allMatch(outcome -> outcome.error() instanceof HistoryChangedException);
+  }
+
+  @Test
   void rejectsMoreThanFiveLevels() {
     source.putRow("6", "0");
     for (int level = 5; level >= 1; level--) {
@@ -382,6 +393,9 @@ class ViewExpansionTest {
     private ReadOutcome readRow(String key, ReadRequirement requirement) {
       if (key.equals("failing")) {
         return new ReadOutcome(null, new FreshnessUnprovenException(key));
+      }
+      if (key.equals("lost")) {
+        return new ReadOutcome(null, new HistoryChangedException(key));
       }
       long floor = requirement.minimum() == null ? 0 : requirement.minimum().position();
       long validThrough =

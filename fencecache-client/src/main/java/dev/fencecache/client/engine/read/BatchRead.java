@@ -5,12 +5,14 @@ import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.SessionState;
 import dev.fencecache.client.engine.operation.Operation;
 import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.runtime.Clock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads several keys and delivers their outcomes together. An answer can expire while a slower key
@@ -32,6 +34,7 @@ final class BatchRead {
   // An element is null while its key needs a read.
   private final ReadOutcome[] outcomes;
   private int pendingCount;
+  private @Nullable HistoryChangedException historyChange;
 
   BatchRead(
       Reader reader,
@@ -68,6 +71,10 @@ final class BatchRead {
 
   /** Reads the keys that have no valid outcome, or delivers the outcomes if there is none. */
   private void runRound() {
+    if (historyChange != null) {
+      // The other keys may have been read after the session discarded its lost floors.
+      Arrays.fill(outcomes, new ReadOutcome(null, historyChange));
+    }
     long nowNanos = clock.readNanos();
     long nowWallMillis = clock.readWallMillis();
     var reads = new ArrayList<Operation>();
@@ -121,6 +128,9 @@ final class BatchRead {
 
     @Override
     public void onFailure(FenceCacheException error) {
+      if (error instanceof HistoryChangedException change) {
+        historyChange = change;
+      }
       setOutcome(index, new ReadOutcome(null, error));
     }
   }
