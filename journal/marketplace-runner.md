@@ -47,3 +47,7 @@ The loss is SIGSTOP, which needs no root. Unlike a dead host, the kernel still a
 ## A fault that was skipped
 
 On three CPUs the common pool has two threads. Both waited for `LocalServer`'s lock to sample its processes, while `crash` held that lock and waited for `Process.onExit`, which completes on the same pool. The primary never restarted, the next fault found no primary, and the report had only a warning. `crash` now uses `waitFor`, and a fault that selects nothing or comes too late fails the run. Random schedules can legitimately aim at a primary during an election that another fault caused, so that one case remains a warning.
+
+## A returning client that was left out
+
+`ZoneRunIT` once scored 528 of 600 requests a second on a host with much steal time. The shortfall equals the last 4 s of the lost client, which follow its handover. The runner took a client that was still starting as finished, and so excluded its requests when the run ended first. Its outage now ends with the handover, and the runner waits for it. The cause was found by reading, and `GeneratorProcessTest` holds the JVM before `main` to show it. `marketplace.json` has 10 s more after `zone_return`, and its clients start within seconds.
