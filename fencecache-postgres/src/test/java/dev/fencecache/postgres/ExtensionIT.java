@@ -145,7 +145,7 @@ class ExtensionIT extends ViewFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 4})
+  @ValueSource(ints = {1, 4, 5})
   void upgradesOldFormat(int formatVersion) throws IOException, SQLException {
     runSql(
         """

@@ -23,21 +23,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A schema that an earlier release installed. */
 class UpgradeIT extends PostgresFixture {
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {1, 2, 3, 4, 5})
   void upgradesUsedSchemaInPlace(int formatVersion) throws IOException, SQLException {
     installOldFormat(formatVersion);
-    runSql("SELECT fencecache.append_batch('primary-1', 0, 0)");
+    runOldRound(formatVersion);
     runSql("INSERT INTO fencecache.reserved_row VALUES ('a', 'value')");
     runSql("UPDATE product SET price = 11 WHERE id = 1");
-    runSql("SELECT fencecache.append_batch('primary-1', 0, 0)");
+    runOldRound(formatVersion);
     runSql("DELETE FROM product WHERE id = 2");
-    long oldVersion =
-        queryLong(
-            connection,
-            """
-            SELECT write_number + version_offset FROM fencecache.key_version, fencecache.cached_table
-             WHERE key = 'product:1' AND key_prefix = 'product:'
-            """);
+    long oldVersion = queryOldVersion(formatVersion, "product:1");
     assertThat(describeDeployment()).contains("ERROR", "older format_version=" + formatVersion);
     long historyId = queryLong(connection, "SELECT id FROM fencecache.history");
 
@@ -97,7 +91,7 @@ class UpgradeIT extends PostgresFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {1, 2, 3, 4, 5})
   void uninstallsOldFormat(int formatVersion) throws IOException, SQLException {
     installOldFormat(formatVersion);
     var installer = new Installer(connection);
@@ -111,17 +105,17 @@ class UpgradeIT extends PostgresFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {1, 2, 3, 4, 5})
   void raisesVersionOfRowWhoseWritesHadNoRound(int formatVersion) throws IOException, SQLException {
     installOldFormat(formatVersion);
-    runSql("SELECT fencecache.append_batch('primary-1', 0, 0)");
+    runOldRound(formatVersion);
     for (int index = 0; index < 200; index++) {
       runSql("UPDATE product SET price = price + 1");
     }
     long oldVersion =
-        queryLong(
-            connection,
-            "SELECT max(write_number + version_offset) FROM fencecache.key_version JOIN fencecache.cached_table ON key ^@ key_prefix");
+        Math.max(
+            queryOldVersion(formatVersion, "product:1"),
+            queryOldVersion(formatVersion, "product:2"));
 
     installTables();
 
@@ -224,6 +218,23 @@ class UpgradeIT extends PostgresFixture {
     server.runProgram("psql", "--set=ON_ERROR_STOP=1", "--file=older.sql");
     installTables();
     assertThat(startPrimaryOrigin().readText("price:1")).isEqualTo("{\"price\":10}");
+  }
+
+  private void runOldRound(int formatVersion) throws SQLException {
+    runSql(
+        "SELECT fencecache.append_batch(%s0, 0)"
+            .formatted(formatVersion < 5 ? "'primary-1', " : ""));
+  }
+
+  private long queryOldVersion(int formatVersion, String key) {
+    String query =
+        formatVersion < 5
+            ? """
+              SELECT write_number + version_offset FROM fencecache.key_version, fencecache.cached_table
+               WHERE key = '%s' AND key_prefix = 'product:'
+              """
+            : "SELECT fencecache.get_version(t, '%s') FROM fencecache.cached_table t WHERE key_prefix = 'product:'";
+    return queryLong(connection, query.formatted(key));
   }
 
   private static String describeDeployment() {

@@ -31,7 +31,7 @@ public record TableCatalog(
   public static final TableCatalog EMPTY =
       new TableCatalog(0, "", List.of(), IsolationLevel.READ_COMMITTED);
 
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = 6;
 
   /** The table and the primary key that a key names. */
   public record RowAddress(CachedTable table, String primaryKey) {}

@@ -1,0 +1,1 @@
+-- The changes of format 6 for: listings.
