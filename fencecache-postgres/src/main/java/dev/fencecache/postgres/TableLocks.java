@@ -24,9 +24,8 @@ record TableLocks(String lockStatements, String checkStatement) {
             UNION ALL
             SELECT inhrelid, path || inhrelid::bigint FROM tree JOIN pg_inherits ON inhparent = id),
           locked AS MATERIALIZED (
-            SELECT relation, bool_or(mode = 'AccessExclusiveLock') AS blocks_reads FROM pg_locks
-             WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database())
-               AND mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
+            SELECT relation, bool_or(mode = 'AccessExclusiveLock') AS blocks_reads FROM fencecache.list_locks()
+             WHERE mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
              GROUP BY 1)
           SELECT id::bigint, format('ONLY %s.%I', relnamespace::regnamespace, coalesce(relname, '')) AS target,
                  relation IS NOT NULL AS blocks_writes, blocks_reads,
@@ -70,7 +69,7 @@ record TableLocks(String lockStatements, String checkStatement) {
   private static String formatCheck(String unreadableIds, String unwritableIds) {
     return """
       ; DO $$ BEGIN
-        IF EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = ANY (
+        IF EXISTS (SELECT FROM fencecache.list_locks() WHERE pid = pg_backend_pid() AND relation = ANY (
                      CASE WHEN mode IN ('AccessShareLock', 'RowShareLock') THEN '{%s}'::oid[] ELSE '{%s}' END)) THEN
           RAISE serialization_failure USING MESSAGE = 'the commit used a partition that was locked at its start';
         END IF;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.Installer;
 import dev.fencecache.postgres.schema.ViewFile;
 import java.sql.Connection;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CatalogFactIT extends PostgresFixture {
   private static final String SET_FLAG_SQL =
       "UPDATE pg_class SET relhastriggers = %s WHERE oid = '%s'::regclass;";
+  private static final String SERIALIZABLE_SQL = "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE;";
 
   private TestOrigin origin;
   private LogPosition start;
@@ -73,10 +75,15 @@ class CatalogFactIT extends PostgresFixture {
     assertThat(origin.listInvalidations(start)).contains(table.replace("_low", "") + ":*");
   }
 
-  @Test
-  void invalidatesTableAfterUnrecordedWriterOutlastsTriggerFlag() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(strings = {"READ COMMITTED", "SERIALIZABLE"})
+  void invalidatesTableAfterUnrecordedWriterOutlastsTriggerFlag(String level) throws SQLException {
+    // This keeps the predicate locks of a serializable writer beyond its commit.
+    beginTransaction(SERIALIZABLE_SQL + "SELECT 1");
     runSql(SET_FLAG_SQL.formatted(false, "product"));
-    Connection writer = beginTransaction("UPDATE product SET price = 77");
+    Connection writer =
+        beginTransaction(
+            "SET TRANSACTION ISOLATION LEVEL " + level + "; UPDATE product SET price = 77");
     runSql(SET_FLAG_SQL.formatted(true, "product"));
     LogPosition restored = origin.probe();
     long version = origin.read("product:1").version();
@@ -86,6 +93,34 @@ class CatalogFactIT extends PostgresFixture {
     assertThat(origin.listInvalidations(restored)).containsExactly("product:*");
     assertThat(origin.read("product:1").version()).isGreaterThan(version);
     assertThat(origin.listInvalidations(origin.probe())).isEmpty();
+  }
+
+  @Test
+  void recordsMigrationBesidePredicateLocksWithoutProcess() throws SQLException {
+    beginTransaction(SERIALIZABLE_SQL + "SELECT 1");
+    runSql("CREATE TABLE invoice (price int)");
+    // PostgreSQL also lists no process for the locks of transactions that it has summarized.
+    runSql(
+        "BEGIN;"
+            + SERIALIZABLE_SQL
+            + "INSERT INTO invoice SELECT price FROM product; PREPARE TRANSACTION 'invoice'");
+    runSql("COMMIT PREPARED 'invoice'");
+    assertThat(queryLong(connection, "SELECT count(*) FROM pg_locks WHERE mode = 'SIReadLock'"))
+        .isPositive();
+
+    runSql("GRANT SELECT ON product TO PUBLIC");
+
+    assertThat(origin.listInvalidations(start)).containsExactly("product:*");
+  }
+
+  @Test
+  void invalidatesOnlyWrittenKeyOfSessionThatQuotesIdentifiers() throws SQLException {
+    Connection writer = openSession();
+
+    Sql.runStatements(
+        writer, "SET quote_all_identifiers = on; UPDATE product SET price = 77 WHERE id = 1");
+
+    assertThat(origin.listInvalidations(start)).containsExactly("product:1");
   }
 
   @Test

@@ -176,6 +176,27 @@ class CommitIsolationIT extends PostgresFixture {
     assertThat(queryLong(connection, "SELECT count(*) FROM sale")).isZero();
   }
 
+  @Test
+  void commitsWhenTriggerReadsPartitionThatIsIndexed() throws Exception {
+    installPartitionedTable();
+    runSql(
+        """
+        CREATE FUNCTION sum_sales() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN PERFORM sum(amount) FROM sale; RETURN NULL; END';
+        CREATE TRIGGER sum_sales AFTER INSERT ON sale FOR EACH ROW EXECUTE FUNCTION sum_sales()
+        """);
+    installAtLevel("serializable");
+    beginTransaction("CREATE INDEX ON sale_archive (amount)");
+
+    startAttempt(
+            TableCatalog.load(openSession()),
+            createTransaction(createWrite("sale:1", "{\"amount\":1}")),
+            /* wasBlocked= */ true)
+        .get();
+
+    assertThat(queryLong(connection, "SELECT count(*) FROM sale")).isOne();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"ALTER TABLE sale_archive DISABLE TRIGGER USER", "TRUNCATE sale_archive"})
   void rollsBackAttemptThatUsedSkippedPartition(String statement) throws Exception {

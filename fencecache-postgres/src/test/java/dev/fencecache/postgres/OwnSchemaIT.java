@@ -258,6 +258,17 @@ class OwnSchemaIT extends ViewFixture {
         .containsExactlyInAnyOrder("title:*", "__fencecache:*");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"VACUUM FULL", "GRANT EXECUTE ON FUNCTION fencecache.read_values TO pg_monitor"})
+  void keepsHistoryAcrossStatementThatLosesNoRecord(String statement) throws Exception {
+    closeResource(origin);
+
+    runSql(statement);
+
+    assertThat(startPrimaryOrigin().probe().historyId()).isEqualTo(start.historyId());
+  }
+
   /** Sets {@code relhasrules}, and stops the origin. */
   private void prepareUnseenObject() throws Exception {
     runSql(

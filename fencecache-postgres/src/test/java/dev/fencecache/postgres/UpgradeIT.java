@@ -169,6 +169,19 @@ class UpgradeIT extends PostgresFixture {
         .containsExactlyInAnyOrder("product:1", "price:1");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void keepsHistoryAcrossRewriteAfterUpgrade(int formatVersion) throws IOException, SQLException {
+    installOldFormat(formatVersion);
+    runOldRound(formatVersion);
+    long historyId = queryLong(connection, "SELECT id FROM fencecache.history");
+    installTables();
+
+    runSql("VACUUM FULL");
+
+    assertThat(startPrimaryOrigin().probe().historyId()).isEqualTo(historyId);
+  }
+
   @Test
   void dropsEventTriggersAndExclusionsOfFormat4() throws Exception {
     installOldFormat(4);

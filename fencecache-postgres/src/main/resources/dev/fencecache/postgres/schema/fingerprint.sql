@@ -226,6 +226,16 @@ END $$;
 CREATE OR REPLACE FUNCTION fencecache.find_problem(facts text[]) RETURNS text
 LANGUAGE sql IMMUTABLE AS $$ SELECT CASE WHEN starts_with(facts[1], '!') THEN substr(facts[1], 2) END $$;
 
+-- Returns the locks that can block a statement in this database. A predicate lock blocks nothing, and
+-- keeps its transaction's ids after that has committed.
+CREATE OR REPLACE FUNCTION fencecache.list_locks() RETURNS TABLE (
+  locktype text, relation oid, transactionid xid, virtualtransaction text, pid integer, mode text, granted boolean)
+LANGUAGE sql AS $$
+  SELECT locktype, relation, transactionid, virtualtransaction, pid, mode, granted FROM pg_locks
+   WHERE mode <> 'SIReadLock'
+     AND coalesce(database, 0) IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+$$;
+
 -- Returns those of the virtual transaction ids that are open. An id survives PREPARE TRANSACTION, but
 -- not a restart or promotion.
 CREATE OR REPLACE FUNCTION fencecache.list_open_writers(writer_ids text[]) RETURNS text[] LANGUAGE plpgsql AS $$
@@ -234,7 +244,8 @@ BEGIN
     RETURN '{}';
   END IF;
   RETURN ARRAY(SELECT id FROM unnest(writer_ids) id
-                WHERE id IN (SELECT virtualtransaction FROM pg_locks) AND (SELECT fencecache.has_current_history()));
+                WHERE id IN (SELECT virtualtransaction FROM fencecache.list_locks())
+                  AND (SELECT fencecache.has_current_history()));
 END $$;
 
 -- Whether the stored fingerprint describes the catalog, and no tracked writer has ended.
@@ -323,7 +334,7 @@ $$;
 CREATE OR REPLACE FUNCTION fencecache.await_catalog_invalidations() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   FOR attempt IN 1 .. 1000 LOOP
-    IF NOT EXISTS (WITH held AS MATERIALIZED (TABLE pg_locks)
+    IF NOT EXISTS (WITH held AS MATERIALIZED (SELECT * FROM fencecache.list_locks())
                    SELECT FROM held
                     WHERE locktype IN ('relation', 'object')
                       AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock')
@@ -344,9 +355,8 @@ END $$;
 CREATE OR REPLACE FUNCTION fencecache.track_open_writers(prefix text, facts text[], is_prepared_only boolean = false)
 RETURNS void LANGUAGE sql AS $$
   UPDATE fencecache.cached_table SET unrecorded_writers = unrecorded_writers || writer_ids
-    FROM (SELECT array_agg(DISTINCT virtualtransaction) FROM pg_locks
+    FROM (SELECT array_agg(DISTINCT virtualtransaction) FROM fencecache.list_locks()
            WHERE relation IN (SELECT fencecache.parse_table_id(unnest(facts))) AND mode = 'RowExclusiveLock' AND granted
-             AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
              AND (pid IS NULL OR (pid <> pg_backend_pid() AND NOT is_prepared_only))) writers (writer_ids)
    WHERE key_prefix = prefix AND writer_ids IS NOT NULL
 $$;

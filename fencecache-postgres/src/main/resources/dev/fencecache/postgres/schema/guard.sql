@@ -42,7 +42,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   SELECT format('index %s', indexrelid::regclass) FROM pg_index
    WHERE indrelid = ANY ('{fencecache.outbox,fencecache.bulk_write,fencecache.renumbered_write}'::regclass[]::oid[])
      AND (indisunique OR indisexclusion)
-     AND indexrelid::regclass::text !~ '^fencecache[.](outbox_view_keys|(bulk|renumbered)_write_pkey)'
+     AND (SELECT relname FROM pg_class WHERE oid = indexrelid) !~ '^(outbox_view_keys|(bulk|renumbered)_write_pkey)'
 $$;
 
 CREATE OR REPLACE FUNCTION fencecache.describe_foreign_objects(table_ids oid[]) RETURNS text LANGUAGE plpgsql AS $$
@@ -135,11 +135,13 @@ BEGIN
 END $$;
 
 -- Returns what recording depends on. A definition survives a dump; row_version also shows a change
--- that was undone. relhasrules stays set after a rule is dropped.
+-- that was undone. relhasrules stays set after a rule is dropped. Only applications call read_values,
+-- so it can be granted to them.
 CREATE OR REPLACE FUNCTION fencecache.list_schema_objects(function_names name[])
 RETURNS TABLE (row_version text, definition text) LANGUAGE sql STABLE AS $$
   WITH guarded (ids) AS MATERIALIZED (SELECT fencecache.list_guarded_tables())
-  SELECT xmin::text, ROW(proname, prosrc, prosecdef, proconfig, provolatile, proisstrict)::text
+  SELECT CASE proname WHEN 'read_values' THEN prosrc ELSE xmin::text END,
+         ROW(proname, prosrc, prosecdef, proconfig, provolatile, proisstrict)::text
     FROM pg_proc WHERE proname = ANY (function_names) AND pronamespace = 'fencecache'::regnamespace
   UNION ALL
   SELECT concat(relpersistence, relrowsecurity, relhastriggers, relhasrules, relhassubclass, relname),
@@ -276,5 +278,24 @@ BEGIN
     IF guard.is_altered THEN
       EXECUTE format('ALTER TABLE %s SET LOGGED, DISABLE ROW LEVEL SECURITY', guard.table_id);
     END IF;
+  END LOOP;
+END $$;
+
+-- The first rewrite of a table updates the catalog row of each column that was added with a default, which
+-- list_schema_objects would report after VACUUM FULL. Unlike ALTER TABLE, CLUSTER keeps the rows for older snapshots.
+DO $$
+DECLARE
+  statement text;
+BEGIN
+  FOR statement IN
+    SELECT DISTINCT ON (indrelid)
+           format('CLUSTER %1$s USING %2$I; ALTER TABLE %1$s SET WITHOUT CLUSTER', indrelid::regclass, relname)
+      FROM pg_index JOIN pg_class ON oid = indexrelid
+     WHERE indrelid IN (SELECT attrelid FROM pg_attribute
+                         WHERE attrelid = ANY (fencecache.list_guarded_tables()) AND atthasmissing)
+       AND indisvalid AND indpred IS NULL
+     ORDER BY indrelid, indexrelid
+  LOOP
+    EXECUTE statement;
   END LOOP;
 END $$;
