@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.Installer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -75,7 +77,7 @@ class ReadValuesIT extends ListingFixture {
       throws Exception {
     runSql("INSERT INTO seller VALUES (2, 'Bee')");
     installViews(CATALOG_VIEWS);
-    runSql("ALTER FUNCTION fencecache.read_values SET lock_timeout = 0");
+    changeOwnSchema("ALTER FUNCTION fencecache.read_values SET lock_timeout = 0");
     Connection writer = beginTransaction("LOCK seller;" + change);
     Connection application = openSession();
     var read = new FutureTask<>(() -> readValues(application, List.of("page:44"), 1));
@@ -103,6 +105,71 @@ class ReadValuesIT extends ListingFixture {
         .hasMessageContaining("max_reader_count=1");
     assertThatThrownBy(() -> readValues(application, List.of("variant:L-1"), 2))
         .hasMessageContaining("no table or view");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          seller:one | ALTER TABLE product DROP CONSTRAINT product_seller_id_fkey; ALTER TABLE seller ALTER id TYPE text | column=id
+          page:42    | ALTER TABLE product DROP CONSTRAINT product_seller_id_fkey, ALTER seller_id TYPE numeric(9, 1) | column=seller_id
+          page:42    | ALTER TABLE variant ENABLE ROW LEVEL SECURITY | row-level security
+          slug:lamp  | ALTER TABLE seller DISABLE TRIGGER USER | lacks the trigger
+          """)
+  void refusesDefinitionThatNoLongerFitsItsTables(String key, String change, String problem)
+      throws SQLException {
+    installViews(CATALOG_VIEWS);
+    runSql(change);
+
+    assertThatThrownBy(() -> readValues(openSession(), List.of(key), 1))
+        .hasMessageContaining(problem);
+    assertThat(readValues(openSession(), List.of("label:0"), 1)).containsOnlyNulls();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"COPY fencecache.value_query", "COPY public.seller", "SELECT pg_catalog.setval"})
+  void refusesDumpWhoseRestoreHasStopped(String nextStatement) throws Exception {
+    installViews(CATALOG_VIEWS);
+    String dump = server.runProgram("pg_dump", "--clean");
+    Path file = server.getDirectory().resolve("partial.sql");
+    Files.writeString(file, dump.substring(0, dump.indexOf("\n" + nextStatement)));
+    restoreInOneTransaction("--file=" + file);
+
+    assertThatThrownBy(() -> readValues(openSession(), List.of("seller:1"), 1))
+        .hasMessageContaining("partly restored");
+  }
+
+  @Test
+  void refusesPromotedServerUntilItIsConfirmed() throws Exception {
+    installTable("seller");
+    Connection promoted = registerResource(startStandby().openConnection());
+    Sql.runStatements(promoted, "SELECT pg_promote()");
+
+    assertThatThrownBy(() -> readValues(promoted, List.of("seller:1"), 1))
+        .hasMessageContaining("not confirmed");
+    Sql.runStatements(promoted, "SELECT fencecache.confirm_primary()");
+    assertThat(readValues(promoted, List.of("seller:1"), 1)).singleElement().isNotNull();
+  }
+
+  @Test
+  void refusesReadOnlyDatabaseAndOldSnapshot() throws SQLException {
+    installTable("seller");
+    List<String> keys = List.of("seller:1");
+    Connection readOnlySession = openSession();
+    Sql.runStatements(readOnlySession, "SET default_transaction_read_only = on");
+    Connection oldSnapshot = beginTransaction("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+
+    assertThat(readValues(readOnlySession, keys, 1)).singleElement().isNotNull();
+    assertThatThrownBy(() -> readValues(oldSnapshot, keys, 1))
+        .hasMessageContaining("repeatable read");
+    runSql("ALTER DATABASE postgres SET default_transaction_read_only = on");
+    try {
+      assertThatThrownBy(() -> readValues(openSession(), keys, 1))
+          .hasMessageContaining("read-only");
+    } finally {
+      runSql("ALTER DATABASE postgres RESET default_transaction_read_only");
+    }
   }
 
   @Test

@@ -1,7 +1,8 @@
 -- Lets an application compute values without the cache, with its own role's privileges.
 
 -- It is STABLE so that all parts have the caller's snapshot.
-CREATE OR REPLACE FUNCTION fencecache.expand_value(key text) RETURNS bytea LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION fencecache.expand_value(key text, checked_prefixes text[]) RETURNS bytea
+LANGUAGE plpgsql STABLE AS $$
 DECLARE
   delimiter_byte CONSTANT bytea := decode('00', 'hex');
   stored fencecache.value_query;
@@ -15,6 +16,9 @@ BEGIN
   SELECT * INTO stored FROM fencecache.value_query WHERE key_prefix <= key ORDER BY key_prefix DESC LIMIT 1;
   IF NOT FOUND OR NOT starts_with(key, stored.key_prefix) THEN
     RAISE invalid_parameter_value USING MESSAGE = format('key=%s has the prefix of no table or view', to_json(key));
+  ELSIF stored.key_prefix <> ALL (checked_prefixes) THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = format(
+      'key_prefix=%s was installed or restored during the read', to_json(stored.key_prefix));
   END IF;
   primary_key := substr(key, length(stored.key_prefix) + 1);
   BEGIN
@@ -31,33 +35,70 @@ BEGIN
     text_end := position(delimiter_byte IN remainder);
     key_length := position(delimiter_byte IN substr(remainder, text_end + 1)) - 1;
     expanded := expanded || substr(remainder, 1, text_end - 1) || coalesce(
-      fencecache.expand_value(convert_from(substr(remainder, text_end + 1, key_length), 'UTF8')), 'null');
+      fencecache.expand_value(convert_from(substr(remainder, text_end + 1, key_length), 'UTF8'), checked_prefixes),
+      'null');
     remainder := substr(remainder, text_end + key_length + 2);
   END LOOP;
   RETURN expanded || remainder;
 END $$;
 
--- Returns each key's value as the cache does, or NULL for "no such row". It needs a transaction of its own,
--- with READ COMMITTED.
--- At most max_reader_count calls run at a time, together with the reads of the Django package, which takes
--- the same locks.
+-- Raises for the conditions under which an origin refuses the prefixes' keys, as far as this server shows them.
+-- It cannot use the stored fingerprints, because no round updates them while the cluster is down.
+-- It is SECURITY DEFINER so that the caller needs no privilege on the tables that it reads.
+CREATE OR REPLACE FUNCTION fencecache.require_readable_prefixes(prefixes text[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
+DECLARE
+  prefix text;
+  problem text;
+BEGIN
+  IF pg_is_in_recovery() THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = 'the server is a standby, whose rows can be stale';
+  ELSIF fencecache.needs_confirmation() THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = 'this server was promoted and is not confirmed as the primary';
+  END IF;
+  -- A setting of the caller's own role or session says nothing about the server.
+  IF current_setting('default_transaction_read_only')::boolean THEN
+    IF (SELECT source IN ('configuration file', 'command line', 'global', 'database')
+          FROM pg_settings WHERE name = 'default_transaction_read_only') THEN
+      RAISE object_not_in_prerequisite_state USING MESSAGE = 'the database is read-only, so it can be a former primary';
+    END IF;
+  END IF;
+  PERFORM fencecache.require_complete_restore();
+  FOREACH prefix IN ARRAY prefixes LOOP
+    problem := fencecache.find_problem(fencecache.list_facts(prefix));
+    IF problem IS NOT NULL THEN
+      RAISE object_not_in_prerequisite_state USING MESSAGE = format(
+        'key_prefix=%s is not served, because %s; run "fencecache postgres install"', to_json(prefix), problem);
+    END IF;
+  END LOOP;
+END $$;
+
+-- Returns each key's value as the cache does, or NULL for "no such row". Its locks and settings last until the
+-- transaction ends, so it needs a transaction of its own, or a savepoint to roll back to.
+-- At most max_reader_count calls run at a time. A call with NULL has no limit and is not counted.
 CREATE OR REPLACE FUNCTION fencecache.read_values(keys text[], max_reader_count integer) RETURNS SETOF bytea
 LANGUAGE plpgsql SET TimeZone = UTC SET IntervalStyle = iso_8601 SET bytea_output = hex SET extra_float_digits = 1
 SET standard_conforming_strings = on SET jit = off SET lock_timeout = '1s' AS $$
+DECLARE
+  prefixes text[];
 BEGIN
   PERFORM fencecache.use_own_settings();
-  IF pg_is_in_recovery() THEN
-    RAISE object_not_in_prerequisite_state USING MESSAGE = 'the server is a standby, whose rows can be stale';
+  IF current_setting('transaction_isolation') NOT IN ('read committed', 'read uncommitted') THEN
+    RAISE invalid_transaction_state USING MESSAGE = format(
+      'a snapshot of transaction_isolation=%L can be stale; use read committed', current_setting('transaction_isolation'));
   END IF;
   PERFORM FROM generate_series(1, max_reader_count) id WHERE pg_try_advisory_xact_lock(1638819832, id) LIMIT 1;
-  IF NOT FOUND THEN
+  IF NOT FOUND AND max_reader_count IS NOT NULL THEN
     RAISE configuration_limit_exceeded USING MESSAGE = format('max_reader_count=%s reads are running', max_reader_count);
   END IF;
-  -- The locks precede the snapshot, in which a table that was rewritten later would be empty.
-  PERFORM fencecache.load_indexes(prefix) FROM (
+  prefixes := ARRAY(
     WITH RECURSIVE used (prefix) AS (
       SELECT key_prefix FROM fencecache.value_query WHERE EXISTS (SELECT FROM unnest(keys) key WHERE starts_with(key, key_prefix))
       UNION SELECT unnest(referenced_prefixes) FROM used JOIN fencecache.value_query ON key_prefix = prefix)
-    TABLE used) used;
-  RETURN QUERY SELECT fencecache.expand_value(key) FROM unnest(keys) key;
+    TABLE used);
+  -- The locks precede the check, which a migration would outdate, and the snapshot, in which a table that was
+  -- rewritten later would be empty.
+  PERFORM fencecache.load_indexes(prefix) FROM unnest(prefixes) prefix;
+  PERFORM fencecache.require_readable_prefixes(prefixes);
+  RETURN QUERY SELECT fencecache.expand_value(key, prefixes) FROM unnest(keys) key;
 END $$;
