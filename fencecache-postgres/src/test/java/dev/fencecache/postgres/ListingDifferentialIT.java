@@ -26,9 +26,11 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
@@ -58,6 +60,7 @@ class ListingDifferentialIT extends PostgresFixture {
   private static final int WRITER_COUNT = 3;
   private static final int TRANSACTIONS_PER_PHASE = 25;
   private static final int PRODUCT_COUNT = 12;
+  private static final int MAX_CHUNK_SIZE = 3;
 
   /** Every stored time is a multiple of this, so the clock changes no result in between. */
   private static final long TICK_MILLIS = 250;
@@ -80,6 +83,12 @@ class ListingDifferentialIT extends PostgresFixture {
           "UPDATE seller SET is_active = DIGIT < 8 WHERE id = ONE_OR_TWO",
           "INSERT INTO review VALUES (ID, DIGIT, TIME)",
           "DELETE FROM review WHERE product_id = ID");
+
+  private static final List<String> DELETES =
+      List.of(
+          "DELETE FROM product WHERE id = ID",
+          "DELETE FROM link WHERE product_id = ID",
+          "DELETE FROM offer WHERE product_id = ID");
 
   /** Changes enough roots of every view for a step with helpers, and leaves no row. */
   private static final String MANY_ROOTS_SQL =
@@ -133,14 +142,7 @@ class ListingDifferentialIT extends PostgresFixture {
   @MethodSource("listSeeds")
   void answersAsSqlDoes(long seed) throws Exception {
     var random = new Random(seed);
-    primary = server;
-    createTables(random);
-    IntStream.range(0, VIEW_COUNT).forEach(index -> views.add(new RandomView("v" + index, random)));
-    var extensionRandom = new Random(-seed);
-    for (int index = 0; index < EXTENDED_VIEW_COUNT; index++) {
-      views.add(new RandomView("x" + index, extensionRandom).addAlternativesAndDistinct());
-    }
-    installViews();
+    installRandomViews(seed, random);
     origin = startPrimaryOrigin();
     cursor = origin.probe();
 
@@ -154,6 +156,83 @@ class ListingDifferentialIT extends PostgresFixture {
     }
 
     assertThat(valuesByVersion).hasSizeGreaterThan(2 * cache.size());
+  }
+
+  /** No origin runs during a rebuild, so the seed decides which writes precede each step. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void answersAsSqlDoesAfterWritesInEveryStateOfRebuild(long seed) throws Exception {
+    var random = new Random(seed);
+    installRandomViews(seed, random);
+    runSql("SELECT fencecache.append_batch(0, 0)");
+    var writtenStates = new HashSet<String>();
+
+    for (String firstState : List.of("clearing", "pruning")) {
+      insertRows(random);
+      changeOwnSchema(
+          "SELECT fencecache.request_rebuild(key_prefix, '%s') FROM fencecache.listing"
+              .formatted(firstState));
+      writtenStates.addAll(rebuildInSmallChunks(random));
+      copyState(connection);
+      origin = startPrimaryOrigin();
+      cache.clear();
+      cursor = origin.probe();
+      TestOrigin.waitUntil(
+          () ->
+              queryLong(
+                      connection,
+                      "SELECT count(*) FROM fencecache.listing WHERE state <> 'current'")
+                  == 0);
+      TestOrigin.waitUntil(this::readAllKeys);
+      verifyObservations();
+      closeResource(origin);
+    }
+
+    assertThat(writtenStates).contains("clearing", "pruning", "scanning", "catching_up");
+  }
+
+  /** Returns the states that a listing had during a write. */
+  private Set<String> rebuildInSmallChunks(Random random) throws SQLException {
+    var writtenStates = new HashSet<String>();
+    String query =
+        "SELECT key_prefix, state FROM fencecache.listing WHERE NOT fencecache.is_awaited(state) ORDER BY 1";
+    List<Row> listings;
+    while (!(listings = Sql.queryRows(connection, query)).isEmpty()) {
+      List<String> states = listings.stream().map(row -> row.getString("state")).toList();
+      // The writes stop after the last scan, since such small chunks may never catch up with them.
+      if (!states.stream().allMatch("catching_up"::equals)) {
+        writtenStates.addAll(states);
+        runRandomWrite(DELETES, random);
+        runRandomWrite(WRITES, random);
+      }
+      for (Row listing : listings) {
+        ListingFixture.runStep(
+            connection, listing.getString("key_prefix"), 1 + random.nextInt(MAX_CHUNK_SIZE));
+      }
+    }
+    return writtenStates;
+  }
+
+  private void runRandomWrite(List<String> writes, Random random) throws SQLException {
+    try {
+      runSql(fillValues(writes.get(random.nextInt(writes.size())), random));
+    } catch (SQLException e) {
+      // A duplicate key.
+      if (!Sql.hasState(e, "23505")) {
+        throw e;
+      }
+    }
+  }
+
+  private void installRandomViews(long seed, Random random) throws SQLException {
+    primary = server;
+    createTables(random);
+    IntStream.range(0, VIEW_COUNT).forEach(index -> views.add(new RandomView("v" + index, random)));
+    var extensionRandom = new Random(-seed);
+    for (int index = 0; index < EXTENDED_VIEW_COUNT; index++) {
+      views.add(new RandomView("x" + index, extensionRandom).addAlternativesAndDistinct());
+    }
+    installViews();
   }
 
   private void createTables(Random random) throws SQLException {
@@ -179,12 +258,16 @@ class ListingDifferentialIT extends PostgresFixture {
           "CREATE TABLE history.%1$s (state integer, LIKE %1$s); CREATE INDEX ON history.%1$s (state)"
               .formatted(table));
     }
+    insertRows(random);
+    copyState(connection);
+  }
+
+  private void insertRows(Random random) throws SQLException {
     for (String write : WRITES.stream().filter(write -> write.startsWith("INSERT")).toList()) {
       for (int index = 0; index < 2 * PRODUCT_COUNT; index++) {
         runSql(fillValues(write, random));
       }
     }
-    copyState(connection);
   }
 
   private void installViews() throws SQLException {

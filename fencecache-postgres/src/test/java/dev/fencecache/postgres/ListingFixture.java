@@ -66,6 +66,26 @@ abstract class ListingFixture extends ViewFixture {
     origin.probe();
   }
 
+  /** Runs one step without an origin and without helpers. */
+  static void runStep(Connection session, String prefix, int chunkSize) throws SQLException {
+    Sql.runStatements(
+        session,
+        Sql.wrapInTransaction(
+            """
+            DO $$
+            DECLARE
+              step fencecache.listing_step;
+            BEGIN
+              SELECT * INTO STRICT step FROM fencecache.begin_listing_step(%s, %s);
+              step.share_count := 1;
+              PERFORM fencecache.apply_listing_share(step, 0);
+              PERFORM fencecache.end_listing_step(step);
+            END $$"""
+                .formatted(Sql.quoteLiteral(prefix), chunkSize),
+            "fencecache.is_own_write=on",
+            "synchronous_commit=off"));
+  }
+
   /** Reads as a client does, after a probe. */
   static String readFresh(TestOrigin origin, String key) {
     origin.probe();

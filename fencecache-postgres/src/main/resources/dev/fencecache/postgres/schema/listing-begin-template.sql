@@ -29,8 +29,11 @@ BEGIN
       step.root_cursor := NULL;
     END IF;
   ELSIF step.state = 'pruning' THEN
-    IF fencecache.discard_listing_changes(prefix, 10 * chunk_size) THEN
-      RETURN;
+    -- Once pruning has passed a root, only its change can remove it: scanning visits no deleted root.
+    IF step.root_cursor IS NULL THEN
+      IF fencecache.discard_listing_changes(prefix, 10 * chunk_size) THEN
+        RETURN;
+      END IF;
     END IF;
     SELECT ARRAY[]::text[] || array_agg(root) FILTER (WHERE NOT EXISTS (
              SELECT FROM (SELECT root COLLATE "default") w (primary_key), ${rootLookup})),
