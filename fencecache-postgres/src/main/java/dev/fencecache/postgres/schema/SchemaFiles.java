@@ -38,6 +38,7 @@ final class SchemaFiles {
   private static final List<String> FUNCTION_FILES =
       List.of(
           "settings.sql",
+          "snapshots.sql",
           "versions.sql",
           "fingerprint.sql",
           "record.sql",

@@ -21,13 +21,9 @@
 -- Returns the changes that are visible now and were not in previous_snapshot.
 CREATE OR REPLACE FUNCTION fencecache.list_listing_changes(prefix text, previous_snapshot pg_snapshot)
 RETURNS SETOF tid LANGUAGE sql STABLE AS $$
-  SELECT ctid FROM fencecache.listing_change
-   WHERE key_prefix = prefix AND transaction_id = ANY (ARRAY(
-           SELECT id FROM pg_snapshot_xip(previous_snapshot) id
-            WHERE pg_visible_in_snapshot(id, pg_current_snapshot())))
-  UNION ALL
-  SELECT ctid FROM fencecache.listing_change
-   WHERE key_prefix = prefix AND transaction_id >= pg_snapshot_xmax(previous_snapshot)
+  SELECT change.ctid FROM fencecache.list_ended_ranges(previous_snapshot, pg_current_snapshot()),
+         LATERAL (SELECT ctid FROM fencecache.listing_change
+                   WHERE key_prefix = prefix AND transaction_id BETWEEN first_id AND last_id OFFSET 0) change
 $$;
 
 CREATE OR REPLACE FUNCTION fencecache.is_awaited(state text) RETURNS boolean LANGUAGE sql IMMUTABLE AS $$
