@@ -7,7 +7,7 @@ import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.Permission;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,7 @@ final class PooledConnection implements Connection, ConnectionHandler {
   private final NettyRuntime loop;
   private final StateLock lock;
   private final ConnectionHandler handler;
-  private final AtomicInteger queuedCallCount = new AtomicInteger();
+  private final Queue<Runnable> queuedCalls = new ConcurrentLinkedQueue<>();
 
   // The bytes of values in queued calls, which no send buffer counts yet.
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -156,16 +156,23 @@ final class PooledConnection implements Connection, ConnectionHandler {
     return Objects.requireNonNull(delegate);
   }
 
+  /**
+   * A call on the connection's own loop is never queued. The reply to each request therefore fills
+   * the send buffer, whose backpressure stops the next request, whatever the message's type.
+   */
   private void runInOrder(Runnable call) {
-    if (loop.getEventLoop().inEventLoop() && queuedCallCount.get() == 0) {
+    if (loop.getEventLoop().inEventLoop()) {
+      runQueuedCalls();
       call.run();
     } else {
-      queuedCallCount.incrementAndGet();
-      loop.execute(
-          () -> {
-            queuedCallCount.decrementAndGet();
-            call.run();
-          });
+      queuedCalls.add(call);
+      loop.execute(this::runQueuedCalls);
+    }
+  }
+
+  private void runQueuedCalls() {
+    for (Runnable call; (call = queuedCalls.poll()) != null; ) {
+      call.run();
     }
   }
 }
