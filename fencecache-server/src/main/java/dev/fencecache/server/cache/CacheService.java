@@ -46,6 +46,7 @@ final class CacheService {
   private final FeedService feed;
   private final RowRefresher refresher;
   private final DeltaSender deltas;
+  private final PrefixSweeper sweeper;
   private final HitReader[] readers;
   private final Counter deleteCounter;
   private final Counter signedHitCounter;
@@ -79,6 +80,10 @@ final class CacheService {
     state.setMinBaseReadCounts(
         keyHash ->
             feed.isPushed(keyHash) ? 0 : deltas.getMinBaseReadCount(Key.computeSlot(keyHash)));
+    sweeper = new PrefixSweeper(context, state);
+    state.setPrefixListener(sweeper::scheduleTurn);
+    // The previous history's service can have left a sweep unfinished.
+    sweeper.scheduleTurn();
     readers = new HitReader[settings.loopCount()];
     Arrays.setAll(readers, _ -> new HitReader(context, state, repairer, refill, transfers));
     signedHitCounter = context.getMetrics().getCounter("reads_total", "result", "hit");
@@ -242,6 +247,7 @@ final class CacheService {
     repairer.close();
     refresher.close();
     deltas.close();
+    sweeper.close();
     refill.close();
     leases.close(error);
     streamWaiters.close(error);

@@ -42,6 +42,7 @@ final class CacheState implements FeedSource {
   private final Counter redundantFillCounter;
   private final Counter streamRestartCounter;
   private Consumer<OutboxRecord> writeListener = _ -> {};
+  private Runnable prefixListener = () -> {};
   private LongToIntFunction minBaseReadCounts = _ -> Integer.MAX_VALUE;
   private long historyId;
 
@@ -175,6 +176,16 @@ final class CacheState implements FeedSource {
     writeListener = listener;
   }
 
+  /** Registers the listener that is told when {@link #sweepPrefixes} has work. */
+  void setPrefixListener(Runnable listener) {
+    prefixListener = listener;
+  }
+
+  /** See {@link EntryStore#sweepPrefixes}. */
+  boolean sweepPrefixes(long maxEntryCount) {
+    return entries.sweepPrefixes(maxEntryCount);
+  }
+
   /** Sets, by a key's hash, the reads after which its invalidated value stays for a delta. */
   void setMinBaseReadCounts(LongToIntFunction readCounts) {
     minBaseReadCounts = readCounts;
@@ -261,6 +272,7 @@ final class CacheState implements FeedSource {
         // Fences are kept by hash, so only the floor can stop older fills of the prefix's keys.
         fences.raiseFenceFloor(slot, record.position());
         entries.invalidatePrefix(slot, prefix, record.position());
+        prefixListener.run();
       }
       getSequence(slot).markApplied(record.slotSequence());
     }

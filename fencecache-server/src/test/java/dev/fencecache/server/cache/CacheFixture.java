@@ -120,6 +120,13 @@ final class CacheFixture {
       sendMessage(createDelete(record));
     }
 
+    double getEntryCount() {
+      return process.getMetrics().getGauges().entrySet().stream()
+          .filter(gauge -> gauge.getKey().name().equals("entries"))
+          .mapToDouble(gauge -> gauge.getValue().getAsDouble())
+          .sum();
+    }
+
     long getCount(String name, String... labels) {
       return process.getMetrics().getCounter(name, labels).getCount();
     }

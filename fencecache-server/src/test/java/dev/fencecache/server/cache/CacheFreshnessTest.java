@@ -140,6 +140,20 @@ class CacheFreshnessTest {
   }
 
   @Test
+  void servesNoEntryOfPrefixUntilSweepFreesIt() {
+    node.fillWithoutLease(KEY, 1);
+    node.fillWithoutLease(OTHER_KEY, 1);
+    Key prefixKey = PrefixKeys.createKeys(KEY.getBytes()).get(KEY.getSlot());
+
+    node.sendDelete(upstream.commitWrite(prefixKey, null));
+
+    assertThat(node.sendGet(KEY, 0).getLease().leaseFloor()).isGreaterThan(1);
+    assertThat(node.getEntryCount()).isEqualTo(2);
+    fixture.advanceMillis(20);
+    assertThat(node.getEntryCount()).isOne();
+  }
+
+  @Test
   void keepsEntryThatAlreadyIncludesTheInvalidatingWrite() {
     OutboxRecord write = upstream.commitWrite(KEY, "v2");
     node.fillWithoutLease(KEY, 2);

@@ -51,6 +51,7 @@ public final class EntryStore {
   private final RecordRing probationRing;
   private final RecordRing mainRing;
   private final EntryIndex index;
+  private final PendingPrefixes pendingPrefixes;
   private final long ghostBytes;
   private final long maxMainLiveBytes;
   private final Counter evictionCounter;
@@ -71,6 +72,7 @@ public final class EntryStore {
     probationRing = new RecordRing(records, ghostBytes, mainAddress);
     mainRing = new RecordRing(records, mainAddress, memory.byteSize());
     index = new EntryIndex(records, mainRing);
+    pendingPrefixes = new PendingPrefixes(records);
     maxMainLiveBytes = mainRing.getCapacityBytes() * MAX_LIVE_PERCENT / 100;
     evictionCounter = metrics.getCounter("evicted_keys_total");
     oversizeCounter = metrics.getCounter("oversize_entries_total");
@@ -93,6 +95,13 @@ public final class EntryStore {
 
   /** Like {@link #findEntry}, but the entry can be an outdated one. */
   public long findBase(Key key) {
+    long address = findRecord(key);
+    return address == NO_ENTRY || pendingPrefixes.coversEntry(key.getSlot(), address)
+        ? NO_ENTRY
+        : address;
+  }
+
+  private long findRecord(Key key) {
     int slot = key.getSlot();
     int tag = EntryIndex.computeTag(key.getHash());
     int cellIndex = EntryIndex.NO_CELL;
@@ -113,7 +122,7 @@ public final class EntryStore {
     while ((cellIndex = index.findCell(slot, tag, cellIndex)) != EntryIndex.NO_CELL) {
       long address = index.getAddress(slot, cellIndex);
       Key key = records.readKey(address);
-      if (key.getHash() == keyHash && !isOutdated(address)) {
+      if (key.getHash() == keyHash && isReadable(slot, address)) {
         return key;
       }
     }
@@ -182,7 +191,7 @@ public final class EntryStore {
    *     one, unless the key was read here before
    */
   public boolean putEntry(Key key, Answer answer, boolean requested) {
-    long oldAddress = findBase(key);
+    long oldAddress = findRecord(key);
     boolean readBefore =
         (oldAddress == NO_ENTRY || isOutdated(oldAddress))
             ? ghostFilter.mightContainKey(key.getSlot(), EntryIndex.computeTag(key.getHash()))
@@ -255,13 +264,28 @@ public final class EntryStore {
   }
 
   /**
-   * Removes the slot's entries with {@code prefix} that are not proven through {@code position}.
+   * Hides the slot's entries with {@code prefix} that are not proven through {@code position}. It
+   * visits no entry; {@link #sweepPrefixes} frees them.
    */
   public void invalidatePrefix(int slot, byte[] prefix, long position) {
-    removeEntries(
-        slot,
-        address ->
-            records.getValidThrough(address) < position && records.hasKeyPrefix(address, prefix));
+    pendingPrefixes.addPrefix(slot, prefix, position);
+  }
+
+  /**
+   * Frees the entries that {@link #invalidatePrefix} has hidden, slot by slot, until it has visited
+   * {@code maxEntryCount} entries. Returns whether none remains.
+   */
+  public boolean sweepPrefixes(long maxEntryCount) {
+    for (long visitedCount = 0; visitedCount < maxEntryCount; ) {
+      int slot = pendingPrefixes.findSlot();
+      if (slot == PendingPrefixes.NO_SLOT) {
+        return true;
+      }
+      visitedCount += index.getEntryCount(slot);
+      removeEntries(slot, address -> pendingPrefixes.coversEntry(slot, address));
+      pendingPrefixes.removeSlot(slot);
+    }
+    return false;
   }
 
   /**
@@ -269,6 +293,8 @@ public final class EntryStore {
    * the others there.
    */
   public void rewindSlot(int slot, long position) {
+    // A pending prefix's position can be lost too, and would hide the new history's entries.
+    sweepPrefixes(Long.MAX_VALUE);
     removeEntries(
         slot,
         address -> {
@@ -304,7 +330,7 @@ public final class EntryStore {
   public int scanSlot(int slot, int cursor, LongPredicate visitor) {
     for (int cellIndex = cursor; cellIndex < index.getCellCount(slot); cellIndex++) {
       long address = index.getAddress(slot, cellIndex);
-      if (address != NO_ENTRY && !isOutdated(address) && !visitor.test(address)) {
+      if (address != NO_ENTRY && isReadable(slot, address) && !visitor.test(address)) {
         return cellIndex + 1;
       }
     }
@@ -357,6 +383,10 @@ public final class EntryStore {
 
   private boolean isOutdated(long address) {
     return records.getKind(address) == Records.OUTDATED_ENTRY;
+  }
+
+  private boolean isReadable(int slot, long address) {
+    return !isOutdated(address) && !pendingPrefixes.coversEntry(slot, address);
   }
 
   private void markOutdated(long address) {

@@ -132,9 +132,8 @@ record Records(StoreMemory memory) {
         && memory.matchesBytes(address + KEY_OFFSET, keyBytes);
   }
 
-  boolean hasKeyPrefix(long address, byte[] prefix) {
-    return getKeyLength(address) >= prefix.length
-        && memory.matchesBytes(address + KEY_OFFSET, prefix);
+  byte getKeyByte(long address, int index) {
+    return memory.getByte(address + KEY_OFFSET + index);
   }
 
   Key readKey(long address) {
@@ -157,7 +156,7 @@ record Records(StoreMemory memory) {
         getSize(address) - valueOffset);
   }
 
-  private int getKeyLength(long address) {
+  int getKeyLength(long address) {
     return memory.getShort(address + KEY_LENGTH_OFFSET);
   }
 

@@ -1,5 +1,6 @@
 package dev.fencecache.server.cache.entries;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.Answer;
@@ -207,6 +208,55 @@ class EntryStoreTest {
     }
 
     assertThat(store.getEntryCount()).isEqualTo(4005);
+  }
+
+  @Test
+  void hidesPrefixesAtOnceAndFreesThemInBoundedTurns() {
+    EntryStore store = createStore(1 << 20);
+    FOUR_SLOT_KEYS.forEach(key -> store.putEntry(key, createAnswer(10), /* requested= */ true));
+    long usedBytes = store.getUsedBytes();
+    List<String> prefixes = List.of("product:1", "product:12", "product:35", "seller:");
+
+    for (int slot = 0; slot < 4; slot++) {
+      for (String prefix : prefixes) {
+        store.invalidatePrefix(slot, prefix.getBytes(UTF_8), position + 1);
+      }
+    }
+
+    List<Key> expectedKeys =
+        FOUR_SLOT_KEYS.stream()
+            .filter(key -> prefixes.stream().noneMatch(key.toString()::startsWith))
+            .toList();
+    assertThat(expectedKeys).hasSizeBetween(1, FOUR_SLOT_KEYS.size() - 1);
+    assertThat(store.getUsedBytes()).isEqualTo(usedBytes);
+    for (int turn = 0; turn < 4; turn++) {
+      assertThat(listKeys(store)).containsExactlyInAnyOrderElementsOf(expectedKeys);
+      assertThat(FOUR_SLOT_KEYS.stream().filter(key -> store.findBase(key) != EntryStore.NO_ENTRY))
+          .containsExactlyElementsOf(expectedKeys);
+      assertThat(FOUR_SLOT_KEYS.stream().filter(key -> store.findKey(key.getHash()) != null))
+          .containsExactlyElementsOf(expectedKeys);
+      assertThat(store.sweepPrefixes(1)).isFalse();
+    }
+    assertThat(store.sweepPrefixes(1)).isTrue();
+    assertThat(store.getEntryCount()).isEqualTo(expectedKeys.size());
+  }
+
+  @Test
+  void keepsEntryThatIsStoredAfterItsPrefixOrItsRewind() {
+    EntryStore store = createStore(1 << 20);
+    Key key = createKey(1);
+    store.putEntry(key, createAnswer(10), /* requested= */ true);
+    store.invalidatePrefix(key.getSlot(), key.getBytes(), position + 1);
+
+    store.putEntry(key, createAnswer(10), /* requested= */ true);
+    assertThat(listKeys(store)).containsExactly(key);
+    assertThat(store.getEntryCount()).isOne();
+
+    store.invalidatePrefix(key.getSlot(), key.getBytes(), position + 100);
+    store.rewindSlot(key.getSlot(), position);
+    assertThat(listKeys(store)).isEmpty();
+    store.putEntry(key, createAnswer(10), /* requested= */ true);
+    assertThat(listKeys(store)).containsExactly(key);
   }
 
   private EntryStore createStore(int memoryBytes) {
