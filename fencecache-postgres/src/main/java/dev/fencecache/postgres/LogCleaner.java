@@ -28,7 +28,7 @@ final class LogCleaner {
            WHERE id = ? AND checkpoint_position <= ?
           """);
   private static final String TRUNCATE_SQL =
-      wrapStatement("SELECT * FROM fencecache.truncate_log(10000, ?)");
+      wrapStatement("SELECT * FROM fencecache.truncate_log(fencecache.get_cleanup_page_size(), ?)");
   private static final String FOLD_SQL = wrapStatement("SELECT fencecache.fold_writes(?)");
   private static final String EXPIRE_SQL =
       wrapStatement("SELECT fencecache.delete_expired_requests(50000) AS has_more");

@@ -1,3 +1,7 @@
+-- The most outbox rows that one transaction of the cleanup deletes.
+CREATE OR REPLACE FUNCTION fencecache.get_cleanup_page_size() RETURNS integer
+LANGUAGE sql IMMUTABLE AS 'SELECT 10000';
+
 -- Deletes the outbox rows that list_writes returns, and adds them to the summaries. Returns their number
 -- and the last one. If that leaves no row of to_snapshot, a table key's remaining writes have at least
 -- the number of its last deleted one, so its reads need not visit the dead rows.

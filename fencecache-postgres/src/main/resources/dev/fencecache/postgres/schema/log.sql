@@ -88,7 +88,7 @@ RETURNS fencecache.batch LANGUAGE plpgsql SET enable_sort = off SET jit = off AS
 DECLARE
   max_page_count CONSTANT integer := 400;
   -- A larger batch takes a position for every page that it could have, so that its rows are read only once.
-  max_counted_write_count CONSTANT integer := 32;
+  max_counted_write_count CONSTANT integer := least(32, fencecache.get_page_size());
   max_check_count CONSTANT integer := 5;  -- Continuous migrations must not starve the log.
   changes record;
   head fencecache.batch;
@@ -163,7 +163,8 @@ BEGIN
 END $$;
 
 -- Returns the pages that follow after_position, up to about two pages' worth of writes, or no row
--- if the log was truncated there or may have lost rows (see guard.sql).
+-- if that position precedes the checkpoint or the log may have lost rows (see guard.sql). The cleanup
+-- commits a checkpoint before it deletes a write, and deletes a batch only after all of its writes.
 -- A batch's last page has the batch's position, and its other pages
 -- have the positions after the previous batch, which leaves a position for each changed prefix.
 -- next_cursor is NULL on a last page, and otherwise is the after_cursor of the next call.
@@ -178,6 +179,7 @@ DECLARE
   write_count integer := 0;
 BEGIN
   SELECT * INTO previous FROM fencecache.batch WHERE position <= after_position
+     AND after_position >= (SELECT checkpoint_position FROM fencecache.history)
      AND NOT EXISTS (SELECT FROM fencecache.bulk_write WHERE key_prefix = '')
    ORDER BY position DESC LIMIT 1;
   page_position := after_position;
