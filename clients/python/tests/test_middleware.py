@@ -1,7 +1,6 @@
 from unittest import mock
 from uuid import uuid4
 
-import psycopg
 import pytest
 from django.db import connection
 from django.test import Client as Browser
@@ -11,7 +10,6 @@ from shop.models import Product
 
 from fencecache import Client, HistoryChangedError
 from fencecache.django import get_client
-from fencecache.django.reading import FALLBACK_LOCK_CLASS
 
 
 @pytest.fixture(name="path")
@@ -82,15 +80,3 @@ def test_writes_and_refuses_reads_without_the_cache(path: str) -> None:
         response = browser.get(path)
         assert (response.status_code, response["Retry-After"]) == (503, "1")
     assert browser.get(path).content == b"second"
-
-
-def test_limits_fallback_across_processes(path: str) -> None:
-    with (
-        reserve_closed_port() as url,
-        override_settings(FENCECACHE={"URL": url, "MAX_FALLBACK_READS": 2}),
-        psycopg.connect("host=127.0.0.1 user=postgres") as other_process,
-    ):
-        other_process.execute("SELECT pg_advisory_xact_lock(%s, 1)", [FALLBACK_LOCK_CLASS])
-        assert [Browser().get(path).content for _ in range(3)] == [b"first"] * 3
-        other_process.execute("SELECT pg_advisory_xact_lock(%s, 2)", [FALLBACK_LOCK_CLASS])
-        assert Browser().get(path).status_code == 503

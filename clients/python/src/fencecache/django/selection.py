@@ -66,6 +66,11 @@ class Selection:
             "embed": {embed.accessor_name: embed.describe_embed() for embed in self._embeds},
         }
         self.definition |= {name: value for name, value in optional_fields.items() if value}
+        parts = [*self._embeds, *(view.get_selection() for _, view in self._references)]
+        self.table_names: list[str] = [
+            *(source["table"] for source in [self.definition, *paths.joins.values()]),
+            *(name for part in parts for name in part.table_names),
+        ]
 
     def _list_fields(self, names: Sequence[str] | None, paths: PathResolver) -> list[Any]:
         all_fields = list(self.model._meta.concrete_fields)

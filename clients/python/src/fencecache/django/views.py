@@ -3,7 +3,7 @@
 import re
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from functools import cache, partial
+from functools import cache
 from typing import Any, ClassVar
 
 from django.core import checks
@@ -11,10 +11,9 @@ from django.core.exceptions import ImproperlyConfigured, ValidationError
 from django.db import connections
 from django.db.models import Model
 
-from ..client import Client
 from ..keys import format_key
 from .conf import get_settings
-from .reading import read_view
+from .reading import read_json
 from .selection import Embed, Selection
 
 declared_views: dict[str, type["BaseView"]] = {}
@@ -73,6 +72,10 @@ class BaseView:
         return format_key(cls.name, *parts, *page)
 
     @classmethod
+    def _read_values(cls, keys: Iterable[tuple[Any, ...]], *page: int) -> list[Any]:
+        return read_json([cls._format_key(key, *page) for key in keys], cls.get_selection().table_names)
+
+    @classmethod
     def _query_rows(cls, key: tuple[Any, ...]) -> Any:
         return cls.get_selection().create_query(dict(zip(cls.key, key)))
 
@@ -103,18 +106,12 @@ class View(BaseView):
     @classmethod
     def _read_instances(cls, keys: list[tuple[Any, ...]]) -> list[Any]:
         selection = cls.get_selection()
-
-        def read_cache(client: Client) -> list[Any]:
-            rows = client.get_many_json(cls._format_key(key) for key in keys)
-            return [selection.decode_instance(row) for row in rows.values()]
-
-        def read_database() -> list[Any]:
-            query = selection.create_query(
-                {f"{path}__in": {key[index] for key in keys} for index, path in enumerate(cls.key)})
-            found = {tuple(getattr(row, field.attname) for field in selection.key_fields): row for row in query}
-            return [found[key] for key in keys if key in found]
-
-        return read_view(read_cache, read_database)
+        if get_settings().url is not None:
+            return [selection.decode_instance(row) for row in cls._read_values(keys) if row is not None]
+        query = selection.create_query(
+            {f"{path}__in": {key[index] for key in keys} for index, path in enumerate(cls.key)})
+        found = {tuple(getattr(row, field.attname) for field in selection.key_fields): row for row in query}
+        return [found[key] for key in keys if key in found]
 
     @classmethod
     def describe_view(cls) -> dict[str, Any]:
@@ -135,12 +132,9 @@ class ListView(BaseView):
         key = cls._parse_key(key_arguments)
         if key is None:
             return []
-        decode_instance = cls.get_selection().decode_instance
-        cache_key = cls._format_key(key)
-        query_rows = partial(cls._query_rows, key)
-        return read_view(
-            lambda client: [decode_instance(row) for row in client.get_json(cache_key) or []],
-            lambda: list(query_rows()[:cls.limit]))
+        if get_settings().url is None:
+            return list(cls._query_rows(key)[:cls.limit])
+        return [cls.get_selection().decode_instance(row) for row in cls._read_values([key])[0] or []]
 
     @classmethod
     def describe_view(cls) -> dict[str, Any]:
@@ -174,18 +168,11 @@ class PagedView(BaseView):
         key = cls._parse_key(key_arguments)
         if key is None:
             return Page([], 0)
-        cache_key = cls._format_key(key, page)
-        query_rows = partial(cls._query_rows, key)
-
-        def read_cache(client: Client) -> Page:
-            value = client.get_json(cache_key) or {"items": [], "total_count": 0}
-            return Page([cls.get_selection().decode_instance(row) for row in value["items"]], value["total_count"])
-
-        def read_database() -> Page:
-            query = query_rows()
+        if get_settings().url is None:
+            query = cls._query_rows(key)
             return Page(list(query[(page - 1) * cls.page_size:page * cls.page_size]), query.count())
-
-        return read_view(read_cache, read_database)
+        value = cls._read_values([key], page)[0] or {"items": [], "total_count": 0}
+        return Page([cls.get_selection().decode_instance(row) for row in value["items"]], value["total_count"])
 
     @classmethod
     def describe_view(cls) -> dict[str, Any]:
