@@ -42,6 +42,23 @@ def test_each_step_keeps_holders_and_nodes_connected(cluster: Cluster, database:
         read_item(cluster, old_credential)
 
 
+def test_status_fails_while_a_node_accepts_a_revoked_value(cluster: Cluster, database: Database) -> None:
+    database.run_sql("CREATE TABLE item (id int PRIMARY KEY)")
+    database.serve_table("item", cluster)
+    cluster.run_command("credential", "add", "commit")
+    cluster.run_command("restart")
+    cluster.run_command("credential", "switch", "commit")
+    assert "accept a value" not in cluster.run_command("status").stdout
+
+    assert "distribute hosts/" in cluster.run_command("credential", "revoke", "commit").stdout
+
+    status = cluster.run_command("status", "--check", check=False)
+    assert status.returncode == 1
+    assert "accept a value of credential=commit" in status.stdout
+    cluster.run_command("restart")
+    assert "accept a value" not in cluster.run_command("status").stdout
+
+
 def test_hosts_get_only_digests_of_the_admin_credential(cluster: Cluster, tmp_path: Path) -> None:
     cluster.run_command("init", "--hosts=a.invalid,b.invalid,c.invalid", f"--output={tmp_path / 'cluster'}")
     config = f"--config={tmp_path / 'cluster/fencecache.json'}"

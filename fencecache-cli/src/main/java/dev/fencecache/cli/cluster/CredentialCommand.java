@@ -90,10 +90,10 @@ public final class CredentialCommand {
                 "still present the previous value");
           }
           rotation.revokePreviousValue();
+          console.printLine(
+              "Deleted the previous value. Next, %s. `fencecache status --check` fails here while a node still accepts it",
+              rotation.describeRevocationSteps());
         });
-    console.printLine(
-        "Revoked. Next, delete %s.credential.previous from each host, and restart the nodes one at a time",
-        target.name);
   }
 
   /** A node that does not answer reads its files when it starts, so it prevents no step. */

@@ -26,6 +26,13 @@ public record CredentialIds(Map<String, List<String>> idsByName) {
     return idsByName.getOrDefault(name, List.of()).contains(formatId(digest));
   }
 
+  public boolean acceptsOnly(String name, List<CredentialDigest> digests) {
+    return digests.stream()
+        .map(CredentialIds::formatId)
+        .toList()
+        .containsAll(idsByName.getOrDefault(name, List.of()));
+  }
+
   public boolean hasCurrentValue(String name, CredentialDigest digest) {
     return idsByName.getOrDefault(name, List.of()).indexOf(formatId(digest)) == 0;
   }

@@ -30,6 +30,16 @@ public record CredentialRotation(Secrets secrets, String name) {
         .toList();
   }
 
+  public boolean hasCurrentValue() {
+    return secrets.hasSecret(getCurrentName());
+  }
+
+  /** Returns what makes the nodes refuse a value that {@link #revokePreviousValue} has deleted. */
+  public String describeRevocationSteps() {
+    return "distribute hosts/, delete %s and %s from each host, and restart the nodes one at a time"
+        .formatted(getPreviousName(), getNextName());
+  }
+
   /** Generates the next value, unless it exists. */
   public void addNextValue() {
     secrets.requireOriginals();

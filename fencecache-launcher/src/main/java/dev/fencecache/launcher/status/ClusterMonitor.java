@@ -47,14 +47,17 @@ public final class ClusterMonitor implements AutoCloseable {
     }
     lastStatuses = adminClient.fetchStatuses(members, POLL_TIMEOUT);
     lastPollNanos = System.nanoTime();
+    List<MemberConfig> answeringMembers =
+        members.stream().filter(member -> lastStatuses.containsKey(member.id())).toList();
     List<MemberConfig> cacheNodes =
-        deployment.config().getMembers(Role.CACHE).stream()
-            .filter(member -> lastStatuses.containsKey(member.id()))
-            .toList();
+        answeringMembers.stream().filter(member -> member.role() == Role.CACHE).toList();
     lastResult =
         ClusterStatus.of(
                 members, lastStatuses, previous, adminClient.fetchKeyStatistics(cacheNodes))
-            .withWarnings(ZoneCheck.listWarnings(deployment.config()));
+            .withWarnings(ZoneCheck.listWarnings(deployment.config()))
+            .withWarnings(
+                CredentialCheck.listWarnings(
+                    deployment.secrets(), adminClient.fetchCredentialIds(answeringMembers)));
     return lastResult;
   }
 
