@@ -22,7 +22,10 @@ import java.util.List;
  */
 final class ListingBypass {
   private static final String BEGIN_SQL =
-      wrapWrite("SELECT * FROM fencecache.begin_bypass(?, ?::uuid, ?)");
+      wrapWrite(
+          """
+          SELECT *, (SELECT extnamespace::regnamespace::text FROM pg_extension WHERE extname = 'citext') AS citext_schema
+            FROM fencecache.begin_bypass(?, ?::uuid, ?)""");
   private static final String END_SQL = wrapWrite("SELECT fencecache.record_view_write(?)");
 
   /** Its result follows those of the settings and of {@code load_indexes}. */
@@ -71,7 +74,7 @@ final class ListingBypass {
       SELECT fencecache.require_tracked_listing(%1$s, '%8$s')"""
             .formatted(
                 Sql.quoteLiteral(view.keyPrefix()),
-                view.createJoinedValue(primaryKey),
+                view.createJoinedValue(primaryKey, start.findString("citext_schema")),
                 Limits.MAX_VALUE_BYTES + 1,
                 start.getLong("history_id"),
                 start.getLong("last_position"),

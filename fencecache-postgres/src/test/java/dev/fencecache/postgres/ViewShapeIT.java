@@ -95,7 +95,7 @@ class ViewShapeIT extends ListingFixture {
     assertSameWhileBehind(origin, "menu:", "crumbs:10");
     runSql("UPDATE category SET parent_id = 10 WHERE id = 9");
     assertThat(readFresh(origin, "crumbs:10"))
-        .endsWith("[{\"name\":\"Small\"},{\"name\":\"Lamps\"}]}");
+        .isEqualTo("{\"name\":\"Small\",\"path\":[{\"name\":\"Lamps\"}]}");
     runSql("DELETE FROM category WHERE id = 9");
     assertThat(readFresh(origin, "crumbs:10")).endsWith("[]}");
   }

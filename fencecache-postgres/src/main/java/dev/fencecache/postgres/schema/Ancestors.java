@@ -10,25 +10,28 @@ import java.util.List;
  * @param selection has only columns
  */
 public record Ancestors(String name, KeyColumns parentKey, Selection selection, int maxDepth) {
-  /** Returns the SQL for the array of the row {@code t0}. */
+  /** Returns the SQL for the array of the row {@code t0}. A cycle ends before the repeated row. */
   String createValue(TableName table, KeyColumns primaryKey) {
     return ViewExpression.createArray(
         """
-        WITH RECURSIVE path (fencecache_depth, fencecache_element, %1$s) AS (
-          SELECT 0, NULL::bytea, %2$s
+        WITH RECURSIVE path (fencecache_keys, fencecache_element, %1$s) AS (
+          SELECT ARRAY[%2$s COLLATE "C"], NULL::bytea, %3$s
           UNION ALL
-          SELECT path.fencecache_depth + 1, convert_to(row_to_json(r.*)::text, 'UTF8'), %3$s
-            FROM path, LATERAL (SELECT * FROM %4$s t WHERE (%5$s) = (%6$s) OFFSET 0) t, LATERAL (SELECT %7$s) r
-           WHERE path.fencecache_depth < %8$s)
-        SELECT fencecache_element FROM path WHERE fencecache_depth > 0 ORDER BY fencecache_depth DESC"""
+          SELECT path.fencecache_keys || k.key, convert_to(row_to_json(r.*)::text, 'UTF8'), %4$s
+            FROM path, LATERAL (SELECT * FROM %5$s t WHERE %6$s OFFSET 0) t,
+                 LATERAL (SELECT %7$s) r, LATERAL (SELECT %8$s COLLATE "C") k (key)
+           WHERE cardinality(path.fencecache_keys) <= %9$s AND k.key <> ALL (path.fencecache_keys))
+        SELECT fencecache_element FROM path WHERE fencecache_element IS NOT NULL
+         ORDER BY cardinality(fencecache_keys) DESC"""
             .formatted(
                 Sql.joinIdentifiers("", parentKey.names()),
+                primaryKey.createKeyExpression("", "t0."),
                 Sql.joinIdentifiers("t0.", parentKey.names()),
                 Sql.joinIdentifiers("t.", parentKey.names()),
                 table.toSql(),
-                Sql.joinIdentifiers("t.", primaryKey.names()),
-                Sql.joinIdentifiers("path.", parentKey.names()),
+                new ColumnPairs(primaryKey, parentKey).createLookup("path."),
                 selection.createSelectList("t.*"),
+                primaryKey.createKeyExpression("", "t."),
                 maxDepth));
   }
 
@@ -39,14 +42,14 @@ public record Ancestors(String name, KeyColumns parentKey, Selection selection, 
           SELECT 0, ROW(t.*)::%1$s FROM %1$s t WHERE %2$s
           UNION ALL
           SELECT path.depth + 1, ROW(t.*)::%1$s
-            FROM path, LATERAL (SELECT * FROM %1$s t WHERE (%3$s) = (%4$s) OFFSET 0) t
+            FROM path, LATERAL (SELECT * FROM %1$s t WHERE %4$s OFFSET 0) t
            WHERE path.depth < %5$s)
         SELECT DISTINCT ON (%3$s) t.* FROM path, LATERAL (SELECT (path.member).*) t"""
         .formatted(
             table.toSql(),
             condition,
             Sql.joinIdentifiers("t.", primaryKey.names()),
-            Sql.joinIdentifiers("(path.member).", parentKey.names()),
+            new ColumnPairs(primaryKey, parentKey).createLookup("(path.member)."),
             maxDepth);
   }
 
@@ -57,16 +60,15 @@ public record Ancestors(String name, KeyColumns parentKey, Selection selection, 
           SELECT 1, %2$s FROM %3$s t WHERE %4$s
           UNION ALL
           SELECT path.fencecache_depth + 1, %2$s
-            FROM path, LATERAL (SELECT * FROM %3$s t WHERE (%5$s) = (%6$s) OFFSET 0) t
-           WHERE path.fencecache_depth < %7$s)
+            FROM path, LATERAL (SELECT * FROM %3$s t WHERE %5$s OFFSET 0) t
+           WHERE path.fencecache_depth < %6$s)
         TABLE path"""
         .formatted(
             Sql.joinIdentifiers("", primaryKey.names()),
             Sql.joinIdentifiers("t.", primaryKey.names()),
             table.toSql(),
             parentKey.createCondition(),
-            Sql.joinIdentifiers("t.", parentKey.names()),
-            Sql.joinIdentifiers("path.", primaryKey.names()),
+            new ColumnPairs(parentKey, primaryKey).createLookup("path."),
             maxDepth);
   }
 

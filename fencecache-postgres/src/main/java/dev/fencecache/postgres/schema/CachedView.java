@@ -1,5 +1,6 @@
 package dev.fencecache.postgres.schema;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.ViewOptions.AggregateOptions;
 import dev.fencecache.postgres.schema.ViewOptions.AncestorOptions;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Read-only keys whose values come from several rows.
  *
  * @param key without the page number
+ * @param parentColumns the columns of the enclosing view that an embed's {@code key} equals, if it
+ *     has several. They are in the order of that view's key, or of a listing's root key.
  * @param list whether the value is an array of all rows with the key
  * @param selection its sort keys order the rows totally
  * @param embeds lists that belong to one row of {@code table}, each of which is a field of its
@@ -26,6 +29,7 @@ public record CachedView(
     String name,
     TableName table,
     KeyColumns key,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> parentColumns,
     boolean list,
     Selection selection,
     List<Reference> references,
@@ -118,9 +122,14 @@ public record CachedView(
             .formatted(Sql.quoteLiteral(keyPrefix()));
   }
 
-  /** Returns the SQL that computes a listing's value for a canonical key without its entries. */
-  public String createJoinedValue(String primaryKey) {
-    return new ListingQueries(this, Objects.requireNonNull(listing)).createJoinedValue(primaryKey);
+  /**
+   * Returns the SQL that computes a listing's value for a canonical key without its entries.
+   *
+   * @param citextSchema the SQL name of that extension's schema, if it is installed
+   */
+  public String createJoinedValue(String primaryKey, @Nullable String citextSchema) {
+    return new ListingQueries(this, Objects.requireNonNull(listing))
+        .createJoinedValue(primaryKey, citextSchema);
   }
 
   /** Returns whether values can hold the keys of other values. */
@@ -156,6 +165,28 @@ public record CachedView(
         || aggregates.stream().anyMatch(Aggregate::usesClock);
   }
 
+  /** Returns this embed with the columns of {@code pairs}. */
+  CachedView withPairs(ColumnPairs pairs) {
+    List<String> parentNames = pairs.parentKey().names();
+    return new CachedView(
+        name,
+        table,
+        pairs.on(),
+        parentNames.size() > 1 ? parentNames : null,
+        list,
+        selection,
+        references,
+        embeds,
+        aggregates,
+        listing);
+  }
+
+  /** Schema formats 3 to 5 store an embed's columns as declared, which can be the wrong order. */
+  boolean hasUnpairedEmbed() {
+    return embeds.stream()
+        .anyMatch(embed -> embed.key.names().size() > 1 && embed.parentColumns == null);
+  }
+
   /** Returns this view and its embeds. */
   Stream<CachedView> streamParts() {
     return Stream.concat(Stream.of(this), embeds.stream());
@@ -178,6 +209,7 @@ public record CachedView(
         name,
         table.toSql(),
         key.names(),
+        parentColumns,
         list,
         selection,
         references.stream()

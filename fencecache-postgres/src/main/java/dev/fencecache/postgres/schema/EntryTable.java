@@ -71,7 +71,7 @@ final class EntryTable {
         ) WITH (vacuum_truncate = off, autovacuum_vacuum_scale_factor = 0.02);
         ALTER TABLE %1$s REPLICA IDENTITY FULL;
         CREATE INDEX ON %1$s (root);
-        CREATE INDEX ON %1$s (%3$s) INCLUDE (root);
+        CREATE INDEX ON %1$s (%3$s);
         CREATE INDEX ON %1$s (stable_from) WHERE stable_from IS NOT NULL;
         CREATE INDEX ON %1$s (stable_until) WHERE stable_until IS NOT NULL;
         SELECT fencecache.guard_listing_table('%1$s', 'AFTER INSERT OR UPDATE OR DELETE OR TRUNCATE', 'record');
@@ -85,23 +85,28 @@ final class EntryTable {
 
   /**
    * Returns the query for the window of the list {@code c.key}, as the columns of its summary. It
-   * reads one further item: if that equals the last, the window does not have all equal ones.
+   * reads one further item: if that equals the last, the window does not have all equal ones. The
+   * index has no room for roots, so a second scan fetches that of the last item, by its digest.
    */
   String createPageScan() {
     int itemCount = getPageSize() * getPageCount();
     int windowSize = itemCount + (listing.paging() == null ? 0 : SPARE_ITEM_COUNT);
     return """
         SELECT fencecache.digest_pages(substr(digests, 1, 16 * %1$s), %2$s) AS page_digests,
-               CASE WHEN hashes[%3$s + 1] IS NOT NULL THEN roots[%3$s] END AS last_root,
+               CASE WHEN hashes[%3$s + 1] IS NOT NULL THEN (
+                 SELECT root FROM %5$s WHERE key = c.key AND item_digest = digest_array[%3$s] ORDER BY %6$s
+                 LIMIT 1 OFFSET cardinality(array_positions(digest_array[:%3$s], digest_array[%3$s])) - 1) END AS last_root,
                CASE WHEN (hashes[%3$s] = hashes[%3$s + 1]) IS NOT TRUE THEN hashes[:%3$s] END AS item_hashes
-          FROM (SELECT string_agg(item_digest, '') AS digests, array_agg(root) AS roots,
+          FROM (SELECT string_agg(item_digest, '') AS digests, array_agg(item_digest) AS digest_array,
                        array_agg(fencecache.hash_item(item_digest)) AS hashes
                   FROM (%4$s) e) items"""
         .formatted(
             itemCount,
             getPageSize(),
             windowSize,
-            createScan("item_digest, root", "c.key", windowSize + 1));
+            createScan("item_digest", "c.key", windowSize + 1),
+            toSql(),
+            createOrder());
   }
 
   /**

@@ -178,6 +178,14 @@ public final class Installer {
         requested.add(DefinitionCheck.inspectAgain(connection, installed));
       }
     }
+    ReferenceCheck.checkRedefinedKeys(connection, catalog, requested);
+    for (Definition installed : catalog.definitions()) {
+      if (installed instanceof CachedView view
+          && view.hasUnpairedEmbed()
+          && requested.stream().noneMatch(other -> isReplacedBy(view, other))) {
+        requested.add(DefinitionCheck.inspectAgain(connection, view));
+      }
+    }
     if (OuterTransaction.isOpen(connection)) {
       // A migration must not break what it does not redefine.
       for (Definition altered : Migration.selectAltered(connection, catalog)) {

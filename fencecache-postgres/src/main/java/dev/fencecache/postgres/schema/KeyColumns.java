@@ -97,13 +97,15 @@ public record KeyColumns(List<String> names, List<KeyType> types) {
 
   /** Returns the SQL condition that the row {@code t} has the canonical {@code primaryKey}. */
   public String createConstantCondition(@Nullable String primaryKey) {
-    return createComparison(
-        "=",
-        index ->
-            quoteLiteral(
-                primaryKey == null || types.size() == 1
-                    ? primaryKey
-                    : decodeText(primaryKey.split(":", -1)[index])));
+    return createComparison("=", index -> quotePart(primaryKey, index));
+  }
+
+  /** Returns the SQL literal of one column's text in the canonical {@code primaryKey}. */
+  String quotePart(@Nullable String primaryKey, int index) {
+    return quoteLiteral(
+        primaryKey == null || types.size() == 1
+            ? primaryKey
+            : decodeText(primaryKey.split(":", -1)[index]));
   }
 
   private String createComparison(String operator, IntFunction<String> partFormatter) {
@@ -133,7 +135,8 @@ public record KeyColumns(List<String> names, List<KeyType> types) {
         : text;
   }
 
-  private String decodePart(int index) {
+  /** Returns the SQL for one column's text in {@code w.primary_key}. */
+  String decodePart(int index) {
     return types.size() == 1
         ? "w.primary_key"
         : "pg_catalog.replace(pg_catalog.replace(pg_catalog.split_part(w.primary_key, ':', "

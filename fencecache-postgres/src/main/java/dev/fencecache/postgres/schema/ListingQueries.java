@@ -12,9 +12,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Generates the queries of a listing's source tables. The row of source {@code N} is {@code tN},
@@ -27,8 +29,8 @@ final class ListingQueries {
   /** The hash of an entry's list, which also an entry without a key has. It fits a smallint. */
   static final String KEY_HASH = "(hashtext(k.key COLLATE \"C\") & 32767)";
 
-  /** With a key of the greatest length, this many 4-byte characters fit into one index row. */
-  private static final int MAX_SORT_CHARACTER_COUNT = 320;
+  /** The 2,704 bytes of an index row, less its header, the key's header and the item's digest. */
+  private static final int MAX_INDEXED_BYTES = 2640;
 
   private final CachedView view;
   private final Listing listing;
@@ -99,7 +101,7 @@ final class ListingQueries {
     if (join.ancestors() == null) {
       return keys;
     }
-    return "%1$s UNION SELECT %2$s FROM (%1$s OFFSET 0) w (primary_key), LATERAL (%3$s) t"
+    return "%1$s UNION SELECT %2$s COLLATE \"default\" FROM (%1$s OFFSET 0) w (primary_key), LATERAL (%3$s) t"
         .formatted(
             keys,
             join.key().createKeyExpression("", "t."),
@@ -119,18 +121,18 @@ final class ListingQueries {
                 "substr(sha256(i.item), 1, 16)",
                 createStableBound("greatest", "max", "<="),
                 createStableBound("least", "min", ">")));
+    // Each sort column gets the bytes that the key and the earlier columns leave. Those are equal
+    // in
+    // the rows whose order it decides, so it is cut at the same length in all of them.
     List<SortKey> sortKeys = view.selection().sortKeys();
-    long textCount =
-        listing.sortColumns().stream().filter(column -> column.type() == SortType.TEXT).count();
+    var freeBytes =
+        new StringBuilder(
+            MAX_INDEXED_BYTES - sortKeys.size() * SortType.FIXED_BYTES + " - octet_length(k.key)");
     for (int index = 0; index < sortKeys.size(); index++) {
-      fields.add(
-          listing
-              .sortColumns()
-              .get(index)
-              .type()
-              .createValue(
-                  "t." + quoteIdentifier(sortKeys.get(index).column()),
-                  MAX_SORT_CHARACTER_COUNT / (int) Math.max(1, textCount)));
+      SortType type = listing.sortColumns().get(index).type();
+      String column = "t." + quoteIdentifier(sortKeys.get(index).column());
+      fields.add(type.createValue(column, freeBytes.toString()));
+      type.createSizeBound(column).ifPresent(size -> freeBytes.append(" - ").append(size));
     }
     return String.join(", ", fields);
   }
@@ -193,14 +195,18 @@ final class ListingQueries {
 
   /**
    * Returns the SQL for the value of a canonical {@code primaryKey} that reads no entry. It leaves
-   * the order of the tables to the planner.
+   * the order of the tables to the planner. See {@link #createKeyCondition} for {@code
+   * citextSchema}.
    */
-  String createJoinedValue(String primaryKey) {
+  String createJoinedValue(String primaryKey, @Nullable String citextSchema) {
     int pageIndex =
         listing.paging() == null ? primaryKey.length() : primaryKey.lastIndexOf(':') + 1;
     String listKey = primaryKey.substring(0, pageIndex);
     String page = primaryKey.substring(pageIndex);
-    String condition = createKeyCondition(listKey);
+    String parts = decodeListKey(listKey);
+    String condition =
+        createKeyCondition(
+            Sql.quoteLiteral(listKey), index -> view.key().quotePart(parts, index), citextSchema);
     return page.equals(Paging.COUNT_PART)
         ? createJoinedCount(condition)
         : createJoinedItems(condition, Sql.quoteLiteral(listKey), page.isEmpty() ? "1" : page);
@@ -252,16 +258,57 @@ final class ListingQueries {
             Filter.createCondition(view.selection().filters().stream()));
   }
 
-  private String createKeyCondition(String listKey) {
-    KeyColumns key = view.key();
-    if (key.names().isEmpty() || !key.supportsLookup()) {
-      return key.createNotNullTest("t.") + " AND k.key = " + Sql.quoteLiteral(listKey);
-    } else if (listing.paging() == null) {
-      return key.createConstantCondition(listKey);
+  /** In a page's key, even a single column is encoded, and a colon follows the last. */
+  private String decodeListKey(String listKey) {
+    if (listing.paging() == null || listKey.isEmpty()) {
+      return listKey;
     }
     String parts = listKey.substring(0, listKey.length() - 1);
-    return key.createConstantCondition(
-        key.names().size() == 1 ? KeyColumns.decodeText(parts) : parts);
+    return view.key().names().size() == 1 ? KeyColumns.decodeText(parts) : parts;
+  }
+
+  /**
+   * Returns the SQL that a row is in the list {@code listKey}, as equalities that an index can
+   * serve.
+   *
+   * @param partFormatter returns the SQL for the text of a column of the key
+   * @param citextSchema the SQL name of the extension's schema. Without it, no index serves {@code
+   *     citext}.
+   */
+  String createKeyCondition(
+      String listKey, IntFunction<String> partFormatter, @Nullable String citextSchema) {
+    KeyColumns key = view.key();
+    var conditions = new ArrayList<>(List.of("true"));
+    for (int index = 0; index < key.names().size(); index++) {
+      String path = key.names().get(index);
+      String column = "t." + quoteIdentifier(path);
+      String part = partFormatter.apply(index);
+      KeyType type = key.types().get(index);
+      conditions.add(
+          switch (type) {
+            case ENUM ->
+                "%s = (SELECT e.label FROM unnest(enum_range(%s)) e (label) WHERE concat(e.label) = %s)"
+                    .formatted(column, createTypedNull(path), part);
+            case CITEXT ->
+                citextSchema == null
+                    ? column + " IS NOT NULL"
+                    : "%1$s OPERATOR(%2$s.=) %3$s::%2$s.citext"
+                        .formatted(column, citextSchema, part);
+            default -> "%s = %s::%s".formatted(column, part, type.getSqlName());
+          });
+    }
+    // Only the lower-case spelling denotes the rows of a citext.
+    if (key.types().contains(KeyType.CITEXT)) {
+      conditions.add("k.key = " + listKey);
+    }
+    return String.join(" AND ", conditions);
+  }
+
+  /** Returns the SQL for a NULL of the type and collation of the column {@code path}. */
+  private String createTypedNull(String path) {
+    Column column = graph.resolveColumn(path);
+    return "(NULL::%s).%s"
+        .formatted(graph.getTable(column.sourceIndex()).toSql(), quoteIdentifier(column.name()));
   }
 
   /** Returns the FROM items that follow {@code t0}. {@code suffix} ends each join's subquery. */
@@ -292,10 +339,9 @@ final class ListingQueries {
   }
 
   private String createItem() {
-    String rootColumns = Sql.joinIdentifiers("t0.", listing.rootKey().names());
     return ViewExpression.createObject(
         view,
-        key -> createEquality(key, rootColumns),
+        key -> new ColumnPairs(key, listing.rootKey()).createLookup("t0."),
         index -> "row_to_json(t%s.*)".formatted(graph.getAggregateSourceIndex(index)));
   }
 
@@ -304,12 +350,10 @@ final class ListingQueries {
     var tests = new ArrayList<>(List.of("true"));
     for (int index = 0; index < listing.sortColumns().size(); index++) {
       if (listing.sortColumns().get(index).collation() != null) {
-        Column column = graph.resolveColumn(view.selection().sortKeys().get(index).column());
         tests.add(
-            "pg_collation_for((NULL::%s).%s) COLLATE \"C\" = pg_collation_for((NULL::%s).%s)"
+            "pg_collation_for(%s) COLLATE \"C\" = pg_collation_for((NULL::%s).%s)"
                 .formatted(
-                    graph.getTable(column.sourceIndex()).toSql(),
-                    quoteIdentifier(column.name()),
+                    createTypedNull(view.selection().sortKeys().get(index).column()),
                     entryTable,
                     EntryTable.getSortColumnName(index)));
       }

@@ -87,11 +87,9 @@ final class ValueQueries {
 
   private static String createJoinedValue(CachedView view, Listing listing) {
     var queries = new ListingQueries(view, listing);
-    KeyColumns key = view.key();
+    // This query is stored, and the extension can move to another schema.
     String condition =
-        key.names().isEmpty() || !key.supportsLookup()
-            ? key.createNotNullTest("t.") + " AND k.key = p.list_key"
-            : key.createCondition();
+        queries.createKeyCondition("p.list_key", view.key()::decodePart, /* citextSchema= */ null);
     if (listing.paging() == null) {
       return queries.createJoinedItems(condition, "p.list_key", "1");
     }

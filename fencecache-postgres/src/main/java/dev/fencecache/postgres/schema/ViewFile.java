@@ -117,22 +117,29 @@ public final class ViewFile {
     }
     Field key = view.getField("key");
     if (!key.isPresent()) {
-      return parseRows(view, null, isList);
+      return parseRows(view, null, null, isList);
     }
-    return parseRows(view, isList ? key.toTexts() : key.toKeyColumns(), isList);
+    return parseRows(view, isList ? key.toTexts() : key.toKeyColumns(), null, isList);
   }
 
   private static ViewOptions parseEmbed(Field embed) {
     embed.checkNames("table", "on", "columns", "reference", "where", "order_by", "limit");
-    return parseRows(embed, embed.getField("on").toKeyColumns(), true);
+    Field on = embed.getField("on");
+    return on.value.isObject() && !on.value.isEmpty()
+        ? parseRows(embed, on.listNames(), on.toFieldTexts(), true)
+        : parseRows(embed, on.toKeyColumns(), null, true);
   }
 
   private static ViewOptions parseRows(
-      Field rows, @Nullable List<String> keyColumns, boolean isList) {
+      Field rows,
+      @Nullable List<String> keyColumns,
+      @Nullable List<String> parentColumns,
+      boolean isList) {
     return new ViewOptions(
         rows.name,
         rows.getField("table").toText(),
         keyColumns,
+        parentColumns,
         isList,
         parseSelection(rows),
         rows.getField("reference").listFields().stream().map(ViewFile::parseReference).toList(),

@@ -18,7 +18,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,10 +106,11 @@ final class ViewInspector {
             options.name(),
             table.getTable(),
             key,
+            /* parentColumns= */ null,
             options.list(),
             options.selection().withSortKeys(sortKeys),
             references,
-            defineEmbeds(rootKey.orElse(key)),
+            defineEmbeds(key, rootKey),
             aggregates,
             rootKey.isEmpty()
                 ? null
@@ -173,7 +173,8 @@ final class ViewInspector {
     KeyColumns key = joined.defineKey(join.columnNames());
     KeyColumns parentKey =
         defineKey(join.parentColumns() == null ? table.getPrimaryKey() : join.parentColumns());
-    checkSameForm("on", key, parentKey);
+    ColumnPairs.pairColumns(key, parentKey);
+    // The planner may look up either table of a join, so ColumnPairs.createLookup cannot serve it.
     for (int index = 0; index < key.names().size(); index++) {
       String name = key.names().get(index);
       String parentName = parentKey.names().get(index);
@@ -208,23 +209,6 @@ final class ViewInspector {
         path == null ? null : runStep("ancestors", () -> defineAncestors(joined, path)));
   }
 
-  private static void checkSameForm(String field, KeyColumns key, KeyColumns parentKey) {
-    if (!key.supportsLookup()) {
-      throw new IllegalArgumentException(
-          "%s=%s has an enum or citext column, which cannot join tables; compare it in \"where\", or add it to \"key\""
-              .formatted(field, key.names()));
-    } else if (!key.types().equals(parentKey.types())) {
-      throw new IllegalArgumentException(
-          "%s=%s of the form %s must equal %s of the form %s"
-              .formatted(
-                  field,
-                  key.names(),
-                  key.describeForm(),
-                  parentKey.names(),
-                  parentKey.describeForm()));
-    }
-  }
-
   private Aggregate defineAggregate(AggregateOptions aggregate, TableInspector joined)
       throws SQLException {
     aggregate
@@ -248,11 +232,13 @@ final class ViewInspector {
         defineJoin(aggregate.join(), joined), aggregate.filters(), aggregate.outputs());
   }
 
-  private List<CachedView> defineEmbeds(KeyColumns parentKey) throws SQLException {
+  private List<CachedView> defineEmbeds(KeyColumns key, Optional<KeyColumns> rootKey)
+      throws SQLException {
+    KeyColumns parentKey = rootKey.orElse(key);
     var embeds = new ArrayList<CachedView>();
     for (ViewOptions embedOptions : options.embeds()) {
       String field = "embed=" + embedOptions.name();
-      if (!Set.copyOf(parentKey.names()).equals(Set.copyOf(table.findPrimaryKey()))) {
+      if (!permutesPrimaryKey(parentKey.names())) {
         throw new IllegalArgumentException(
             field
                 + " needs the primary key as the view's key, because its rows must hold that key;"
@@ -265,10 +251,57 @@ final class ViewInspector {
             field
                 + " cannot compare with \"now\"; declare its rows as a list view, and add a reference to it");
       }
-      checkSameForm(field + ": on", embed.key(), parentKey);
-      embeds.add(embed);
+      ColumnPairs pairs =
+          runStep(
+              field,
+              () ->
+                  ColumnPairs.pairColumns(
+                      embed.key(),
+                      chooseEmbedParent(
+                          embed.key(), embedOptions.parentColumns(), key, rootKey.isPresent())));
+      embeds.add(embed.withPairs(pairs.orderBy(parentKey)));
     }
     return embeds;
+  }
+
+  /**
+   * Returns the columns that an embed's {@code on} equals. An array follows the primary key, unless
+   * its names or types show that it follows another order in {@code key}.
+   */
+  private KeyColumns chooseEmbedParent(
+      KeyColumns on, @Nullable List<String> parentColumns, KeyColumns key, boolean isListing) {
+    KeyColumns primaryKey = table.defineKey(table.getPrimaryKey());
+    if (parentColumns != null) {
+      if (!permutesPrimaryKey(parentColumns)) {
+        throw new IllegalArgumentException(
+            "on maps to columns=%s, but must map to each column of primary_key=%s once"
+                .formatted(parentColumns, primaryKey.names()));
+      }
+      return table.defineKey(parentColumns);
+    }
+    boolean fitsKey = permutesPrimaryKey(key.names()) && on.types().equals(key.types());
+    if (!fitsKey || key.equals(primaryKey) || on.equals(primaryKey)) {
+      return primaryKey;
+    } else if (on.equals(key) || !on.types().equals(primaryKey.types())) {
+      return key;
+    } else if (isListing) {
+      return primaryKey;
+    }
+    throw new IllegalArgumentException(
+        "on=%s can equal key=%s or primary_key=%s; write it as an object, such as {\"%s\": \"%s\", ...}, and install the view with --views"
+            .formatted(
+                on.names(),
+                key.names(),
+                primaryKey.names(),
+                on.names().getFirst(),
+                primaryKey.names().getFirst()));
+  }
+
+  private boolean permutesPrimaryKey(List<String> columnNames) {
+    return columnNames.stream()
+        .sorted()
+        .toList()
+        .equals(table.findPrimaryKey().stream().sorted().toList());
   }
 
   private @Nullable Distinct defineDistinct(KeyColumns rootKey) throws SQLException {
@@ -301,7 +334,7 @@ final class ViewInspector {
 
   private static Ancestors defineAncestors(TableInspector table, AncestorOptions path) {
     KeyColumns parentKey = table.defineKey(path.parentColumns());
-    checkSameForm("on", parentKey, table.defineKey(table.getPrimaryKey()));
+    ColumnPairs.pairColumns(parentKey, table.defineKey(table.getPrimaryKey()));
     Objects.requireNonNullElse(path.selection().columnNames(), List.<String>of())
         .forEach(table::getColumn);
     return new Ancestors(path.name(), parentKey, path.selection(), path.maxDepth());

@@ -9,11 +9,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tableName as in SQL: optionally qualified, and folded unless quoted
  * @param keyColumns null for the primary key
+ * @param parentColumns parallel to an embed's {@code keyColumns}; null if its {@code on} is an
+ *     array
  */
 public record ViewOptions(
     String name,
     String tableName,
     @Nullable List<String> keyColumns,
+    @Nullable List<String> parentColumns,
     boolean list,
     Selection selection,
     List<ReferenceOptions> references,
