@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
 /**
@@ -30,6 +31,9 @@ final class ListingStep {
   }
 
   record Outcome(Progress progress, long historyId) {}
+
+  /** A helper sets {@code hasApplied} while it still holds the lock that excludes it. */
+  private record Helper(AtomicBoolean hasApplied, CompletableFuture<Boolean> hasCommitted) {}
 
   /** Is added to the time for which a step waits for its helpers, which may have to connect. */
   private static final Duration HELPER_START_TIME = Duration.ofMillis(200);
@@ -52,7 +56,9 @@ final class ListingStep {
               FROM fencecache.begin_listing_step(?, ?) step""";
   private static final String APPLY_SQL =
       "SELECT fencecache.apply_listing_share(?::fencecache.listing_step, ?)";
-  private static final String HELPER_SQL = Sql.wrapInTransaction(APPLY_SQL, SETTINGS);
+  private static final String HELPER_SQL = Sql.beginTransaction(SETTINGS) + ";" + APPLY_SQL;
+  private static final String EXCLUDE_SQL =
+      "SET LOCAL lock_timeout = 0; SELECT fencecache.exclude_listing_helpers(?); SET LOCAL lock_timeout = 200";
   private static final String END_SQL =
       "SELECT fencecache.end_listing_step(?::fencecache.listing_step); COMMIT";
   private static final String PROBLEM_SQL =
@@ -96,38 +102,45 @@ final class ListingStep {
   /** A helper can lack a connection, or wait behind a migration that waits for this transaction. */
   private void applyShares(Connection connection, String step, int shareCount) throws SQLException {
     long startNanos = System.nanoTime();
-    List<CompletableFuture<Boolean>> helpers =
+    List<Helper> helpers =
         IntStream.range(1, shareCount).mapToObj(index -> startHelper(step, index)).toList();
     Sql.runStatements(connection, APPLY_SQL, step, 0);
     long timeoutNanos =
         Math.min(
             4 * (System.nanoTime() - startNanos) + HELPER_START_TIME.toNanos(),
             TimeUnit.SECONDS.toNanos(4));
-    helpers.forEach(helper -> helper.completeOnTimeout(false, timeoutNanos, TimeUnit.NANOSECONDS));
-    List<Boolean> commitFlags = helpers.stream().map(CompletableFuture::join).toList();
+    CompletableFuture.allOf(
+            helpers.stream().map(Helper::hasCommitted).toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, timeoutNanos, TimeUnit.NANOSECONDS)
+        .join();
+    if (helpers.stream().allMatch(helper -> helper.hasCommitted.getNow(false))) {
+      return;
+    }
+    Sql.runStatements(connection, EXCLUDE_SQL, prefix);
     for (int index = 1; index < shareCount; index++) {
-      if (!commitFlags.get(index - 1)) {
-        Sql.runStatements(
-            connection,
-            "SET LOCAL lock_timeout = 0; SELECT fencecache.exclude_listing_helpers(?); SET LOCAL lock_timeout = 200;"
-                + APPLY_SQL,
-            prefix,
-            step,
-            index);
+      Helper helper = helpers.get(index - 1);
+      if (!(helper.hasApplied.get() && helper.hasCommitted.join())) {
+        Sql.runStatements(connection, APPLY_SQL, step, index);
       }
     }
   }
 
-  /** The result says whether the helper has committed. */
-  private CompletableFuture<Boolean> startHelper(String step, int shareIndex) {
-    var hasCommitted = new CompletableFuture<Boolean>();
+  private Helper startHelper(String step, int shareIndex) {
+    var helper = new Helper(new AtomicBoolean(), new CompletableFuture<>());
     executor.submitTask(
         connection -> {
-          Sql.runStatements(connection, HELPER_SQL, step, shareIndex);
-          return hasCommitted.complete(true);
+          // A closed executor calls no handler.
+          try {
+            Sql.runStatements(connection, HELPER_SQL, step, shareIndex);
+            helper.hasApplied.set(true);
+            Sql.runStatements(connection, "COMMIT");
+            return helper.hasCommitted.complete(true);
+          } finally {
+            helper.hasCommitted.complete(false);
+          }
         },
         _ -> {},
-        _ -> hasCommitted.complete(false));
-    return hasCommitted;
+        _ -> helper.hasCommitted.complete(false));
+    return helper;
   }
 }

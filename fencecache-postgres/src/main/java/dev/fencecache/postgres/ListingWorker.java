@@ -27,13 +27,6 @@ final class ListingWorker {
   private static final Duration MAX_WAIT = Duration.ofSeconds(1);
   private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(1);
 
-  /** For a listing that is behind. A migration waits for a step, and writers for the migration. */
-  private static final Duration TARGET_STEP_TIME = Duration.ofMillis(200);
-
-  private static final int MIN_CHUNK_SIZE = 4;
-  private static final int FIRST_CHUNK_SIZE = 1000;
-  private static final int MAX_CHUNK_SIZE = 32_000;
-
   /** {@code handler} receives the history of a step that has applied all changes, if one has. */
   private record Waiter(long stepNumber, long deadlineNanos, LongConsumer handler) {}
 
@@ -44,10 +37,10 @@ final class ListingWorker {
   private final TaskLimiter behindLimiter;
   private final String prefix;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final ListingChunkSize chunkSize = new ListingChunkSize();
   private long stepNumber;
   private long stepStartNanos;
   private long nextStepNanos;
-  private int chunkSize = FIRST_CHUNK_SIZE;
   private boolean isRunning;
   private boolean isBehind;
   private String lastProblem = "";
@@ -127,7 +120,7 @@ final class ListingWorker {
           stepNumber++;
           stepStartNanos = context.getClock().readNanos();
           executor.submitTask(
-              new ListingStep(executor, prefix, chunkSize)::runStep,
+              new ListingStep(executor, prefix, chunkSize.getRowCount())::runStep,
               outcome -> {
                 limiter.finishTask();
                 finishStep(outcome);
@@ -150,16 +143,11 @@ final class ListingWorker {
       case NONE -> endStep(LogPosition.NO_HISTORY, RETRY_DELAY);
       case COMPLETE -> {
         isBehind = false;
-        chunkSize = FIRST_CHUNK_SIZE;
+        chunkSize.resetRowCount();
         endStep(outcome.historyId(), STEP_INTERVAL);
       }
       case PARTIAL, NEARLY_COMPLETE -> {
-        double factor = Math.min(2, (double) TARGET_STEP_TIME.toNanos() / (durationNanos + 1));
-        chunkSize =
-            Math.clamp(
-                (long) (chunkSize * factor),
-                Math.min(2 * chunkSize, FIRST_CHUNK_SIZE),
-                MAX_CHUNK_SIZE);
+        chunkSize.recordSuccess(durationNanos);
         isBehind = outcome.progress() == Progress.PARTIAL;
         endStep(LogPosition.NO_HISTORY, Duration.ZERO);
         startStep();
@@ -176,9 +164,7 @@ final class ListingWorker {
           problem.replaceAll("\\p{Cc}", "?"));
     }
     lastProblem = problem;
-    if (Sql.hasState(exception, "57014")) {
-      chunkSize = Math.max(MIN_CHUNK_SIZE, chunkSize / 8);
-    }
+    chunkSize.recordFailure(exception);
     // A too large change needs no delay, and is applied in chunks.
     Duration delay = Sql.hasState(exception, "54000") && !isBehind ? STEP_INTERVAL : RETRY_DELAY;
     if (isBehind) {

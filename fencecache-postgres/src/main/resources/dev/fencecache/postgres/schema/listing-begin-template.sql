@@ -7,34 +7,35 @@ DECLARE
   prefix CONSTANT text := step.key_prefix;
   is_awaited CONSTANT boolean := step.snapshot IS NOT NULL;
   chunk_size CONSTANT integer := step.chunk_size;
-  root_limit CONSTANT integer := CASE WHEN is_awaited THEN 4 * chunk_size END;
+  -- No chunk divides one change, so a step that has timed out must also follow it to fewer roots.
+  root_limit CONSTANT integer := CASE WHEN is_awaited THEN 4 * chunk_size ELSE 1000 * least(chunk_size, 1000) END;
   outer_lock_timeout CONSTANT text := current_setting('lock_timeout');
   listing_time timestamptz;
   has_more boolean;
+  has_unknown_roots boolean;
 BEGIN
   PERFORM set_config('lock_timeout', '50ms', true);
   LOCK ${sourceTables}, ${entryTable} IN ACCESS SHARE MODE;
   PERFORM set_config('lock_timeout', outer_lock_timeout, true);
   step.roots := '{}';
+  -- Once pruning has passed a root, only its change can remove it: scanning visits no deleted root.
+  IF step.state IN ('clearing', 'pruning') AND step.root_cursor IS NULL THEN
+    IF fencecache.discard_listing_changes(prefix, 10 * chunk_size) THEN
+      RETURN;
+    ELSIF step.state = 'clearing' THEN
+      IF fencecache.discard_listing_summaries(prefix, 10 * chunk_size) THEN
+        RETURN;
+      END IF;
+    END IF;
+  END IF;
   IF step.state = 'clearing' THEN
-    has_more := fencecache.discard_listing_changes(prefix, 10 * chunk_size);
     WITH deleted AS (
       DELETE FROM ${entryTable} WHERE ctid = ANY (ARRAY(
         SELECT ctid FROM ${entryTable} WHERE root >= coalesce(step.root_cursor, '')
          ORDER BY root LIMIT 10 * chunk_size)) RETURNING root)
-    SELECT max(root), has_more OR count(*) = 10 * chunk_size INTO step.root_cursor, has_more FROM deleted;
-    IF NOT has_more THEN
-      DELETE FROM fencecache.listing_summary WHERE key >= prefix AND key < prefix || repeat(E'\U0010FFFF', 256);
-      step.state := 'scanning';
-      step.root_cursor := NULL;
-    END IF;
+    SELECT CASE WHEN count(*) = 10 * chunk_size THEN max(root) END INTO step.root_cursor FROM deleted;
+    step.state := CASE WHEN step.root_cursor IS NULL THEN 'scanning' ELSE 'clearing' END;
   ELSIF step.state = 'pruning' THEN
-    -- Once pruning has passed a root, only its change can remove it: scanning visits no deleted root.
-    IF step.root_cursor IS NULL THEN
-      IF fencecache.discard_listing_changes(prefix, 10 * chunk_size) THEN
-        RETURN;
-      END IF;
-    END IF;
     SELECT ARRAY[]::text[] || array_agg(root) FILTER (WHERE NOT EXISTS (
              SELECT FROM (SELECT root COLLATE "default") w (primary_key), ${rootLookup})),
            CASE WHEN count(*) > chunk_size THEN max(root) END
@@ -60,10 +61,14 @@ BEGIN
         SELECT * FROM fencecache.list_listing_changes(prefix, coalesce(step.snapshot, '1:1:')) LIMIT chunk_size))
       RETURNING source_index, key COLLATE "default" AS key),
     ${reachedRoots}
-    SELECT has_more, ARRAY(SELECT DISTINCT root FROM reached), CASE WHEN is_awaited THEN pg_current_snapshot() END
-      INTO has_more, step.roots, step.snapshot FROM overflow;
+    SELECT has_more, has_unknown_roots, ARRAY(SELECT DISTINCT root FROM reached WHERE NOT has_unknown_roots),
+           CASE WHEN is_awaited THEN pg_current_snapshot() END
+      INTO has_more, has_unknown_roots, step.roots, step.snapshot FROM overflow;
     IF is_awaited THEN
       PERFORM fencecache.reject_large_change() WHERE has_more OR cardinality(step.roots) >= chunk_size;
+    ELSIF has_unknown_roots THEN
+      step.state := 'pruning';
+      step.root_cursor := NULL;
     ELSIF cardinality(step.roots) > 4 * chunk_size THEN
       -- A row that many roots share has changed. Later steps take those in chunks.
       INSERT INTO fencecache.listing_change SELECT pg_current_xact_id(), 0, prefix, unnest(step.roots);

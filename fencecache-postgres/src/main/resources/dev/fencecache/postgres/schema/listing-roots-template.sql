@@ -8,6 +8,6 @@
       UNION ALL SELECT key COLLATE "C" FROM change WHERE source_index = 0
       ${joinedRoots}
       LIMIT root_limit),
-    overflow (has_more) AS (
-      SELECT chunk_size IN ((SELECT count(*) FROM change), (SELECT count(*) FROM due))
-             OR (SELECT count(*) FROM reached) = root_limit IS TRUE)
+    overflow (has_more, has_unknown_roots) AS (
+      SELECT is_full OR chunk_size IN ((SELECT count(*) FROM change), (SELECT count(*) FROM due)), is_full
+        FROM (SELECT count(*) = root_limit FROM reached) r (is_full))

@@ -5,7 +5,8 @@
 -- do, unless the listing is behind. See ListingMaintainer.java and model/listings.pml.
 --
 --   Behind, and left by steps:
---   catching_up -> pruning      its tables have unrecorded changes; removes the roots that are gone
+--   catching_up -> pruning      its tables have unrecorded changes, or a change has too many roots;
+--                               removes the roots that are gone
 --   catching_up -> clearing     its entries can have been altered too; removes all of them
 --   pruning, clearing -> scanning -> catching_up    recomputes every root, and stores what differs
 --   catching_up -> awaited      few changes remain
@@ -199,6 +200,22 @@ BEGIN
   PERFORM pg_advisory_xact_lock('fencecache.listing_summary'::regclass::integer, hashtext(prefix));
 END $$;
 
+-- Excludes other steps of a listing until the transaction ends. Another origin's step delays an awaited
+-- listing as the caller's own would, so this waits for it. Returns false if that origin is already
+-- catching up with the listing.
+CREATE OR REPLACE FUNCTION fencecache.lock_listing_step(prefix text) RETURNS boolean
+LANGUAGE plpgsql SET lock_timeout = 0 AS $$
+DECLARE
+  lock_class CONSTANT integer := 'fencecache.listing_progress'::regclass;
+BEGIN
+  IF pg_try_advisory_xact_lock(lock_class, hashtext(prefix)) THEN
+    RETURN true;
+  END IF;
+  PERFORM pg_advisory_xact_lock(lock_class, hashtext(prefix))
+     FROM fencecache.listing WHERE key_prefix = prefix AND fencecache.is_awaited(state);
+  RETURN FOUND;
+END $$;
+
 -- Takes a listing's next changes or roots, at most about chunk_size while it is behind. The same
 -- transaction then has each share applied, and calls end_listing_step. Returns no row if no step can run.
 CREATE OR REPLACE FUNCTION fencecache.begin_listing_step(prefix text, chunk_size integer)
@@ -208,7 +225,9 @@ DECLARE
   step fencecache.listing_step;
   first_states text[];
 BEGIN
-  PERFORM pg_advisory_xact_lock('fencecache.listing_progress'::regclass::integer, hashtext(prefix));
+  IF NOT fencecache.lock_listing_step(prefix) THEN
+    RETURN;
+  END IF;
   -- A helper of a failed step can still be running. The rollback releases the lock.
   BEGIN
     PERFORM fencecache.exclude_listing_helpers(prefix);
@@ -330,14 +349,36 @@ LANGUAGE sql AS $$
   SELECT count(*) = chunk_size FROM deleted
 $$;
 
+-- Deletes a chunk of a listing's summaries, and returns whether more remain.
+CREATE OR REPLACE FUNCTION fencecache.discard_listing_summaries(prefix text, chunk_size integer) RETURNS boolean
+LANGUAGE sql AS $$
+  WITH deleted AS (
+    DELETE FROM fencecache.listing_summary WHERE ctid = ANY (ARRAY(
+      SELECT ctid FROM fencecache.listing_summary
+       WHERE key >= prefix AND key < prefix || repeat(E'\U0010FFFF', 256) LIMIT chunk_size))
+    RETURNING true)
+  SELECT count(*) = chunk_size FROM deleted
+$$;
+
+-- Estimates the bytes of a listing's committed changes from a few blocks. The file never shrinks, so
+-- its size only bounds them.
+CREATE OR REPLACE FUNCTION fencecache.estimate_listing_change_bytes(prefix text) RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+  sample_bytes CONSTANT float8 := 4 * 1024 * 1024;
+  scale CONSTANT float8 := greatest(1, pg_relation_size('fencecache.listing_change') / sample_bytes);
+BEGIN
+  RETURN (SELECT scale * coalesce(sum(pg_column_size(c.*)), 0)
+            FROM fencecache.listing_change c TABLESAMPLE SYSTEM (100 / scale) WHERE key_prefix = prefix);
+END $$;
+
 -- Makes the next round treat an awaited listing as behind.
 CREATE OR REPLACE FUNCTION fencecache.suspend_listing(prefix text, cause text) RETURNS void LANGUAGE sql AS $$
   INSERT INTO fencecache.listing_change
   SELECT '0', 1, prefix, cause FROM fencecache.listing WHERE key_prefix = prefix AND fencecache.is_awaited(state)
 $$;
 
--- Stores why a listing that is behind does not catch up. A rebuild replaces the changes if they would
--- otherwise fill the disk.
+-- Stores why a listing that is behind does not catch up. A rebuild replaces its changes if they exceed
+-- its share of the limit, since they would otherwise fill the disk.
 CREATE OR REPLACE FUNCTION fencecache.record_listing_problem(prefix text, message text) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
@@ -345,7 +386,8 @@ BEGIN
     WHERE key_prefix = prefix AND NOT fencecache.is_awaited(state) FOR UPDATE SKIP LOCKED;
   IF FOUND THEN
     UPDATE fencecache.listing SET problem = message WHERE key_prefix = prefix AND problem IS DISTINCT FROM message;
-    IF pg_relation_size('fencecache.listing_change') > fencecache.get_max_outbox_bytes() THEN
+    IF fencecache.estimate_listing_change_bytes(prefix) * (SELECT count(*) FROM fencecache.listing)
+       > fencecache.get_max_outbox_bytes() THEN
       PERFORM fencecache.discard_listing_changes(prefix, 100000), fencecache.request_rebuild(prefix, 'pruning');
     END IF;
   END IF;
