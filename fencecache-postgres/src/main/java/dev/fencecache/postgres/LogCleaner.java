@@ -24,7 +24,7 @@ final class LogCleaner {
       wrapStatement(
           """
           UPDATE fencecache.history
-             SET checkpoint_position = ?, slot_counts = ?, checkpoint_at = now()
+             SET checkpoint_position = ?, checkpoint_slot_counts = ?, checkpoint_at = now()
            WHERE id = ? AND checkpoint_position <= ?
           """);
   private static final String TRUNCATE_SQL =

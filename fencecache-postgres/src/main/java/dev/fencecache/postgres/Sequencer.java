@@ -321,7 +321,7 @@ final class Sequencer {
           new BatchLog(
               decodeLineage(history),
               history.getLong("checkpoint_position"),
-              history.getLongs("slot_counts"));
+              history.getLongs("checkpoint_slot_counts"));
       head = results.get(3).getFirst();
     }
     return new Round(

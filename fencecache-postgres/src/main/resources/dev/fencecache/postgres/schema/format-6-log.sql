@@ -1,1 +1,8 @@
--- The changes of format 6 for: log.
+-- The objects of format 6 that the log and its cleanup use.
+
+-- An origin of an earlier format can have stored counts that lack writes. Any number that it has handed out
+-- must be below those of all later writes, so each count rises by more than an outbox can have held for one slot.
+-- With the new name, such an origin cannot store its counts again. The upgrade also invalidates every prefix.
+ALTER TABLE fencecache.history RENAME slot_counts TO checkpoint_slot_counts;
+UPDATE fencecache.history
+   SET checkpoint_slot_counts = ARRAY(SELECT unnest(checkpoint_slot_counts) + (1 << 27)) WHERE true;

@@ -173,7 +173,7 @@ RETURNS void LANGUAGE sql AS $$
    WHERE true;
   UPDATE fencecache.history
      SET ancestor_ids = '{}', fork_positions = '{}',
-         checkpoint_position = first_position, checkpoint_at = now(), slot_counts = '{}'
+         checkpoint_position = first_position, checkpoint_at = now(), checkpoint_slot_counts = '{}'
    WHERE true;
   DELETE FROM fencecache.outbox WHERE transaction_id >= pg_snapshot_xmax(pg_current_snapshot());
 $$;
