@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.schema.Installer;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class WriteNumberIT extends ViewFixture {
   private static final String UPDATE = "UPDATE item SET stock = stock + 1 WHERE id = 1";
+  private static final String COPY_UPDATE = "UPDATE item_copy SET stock = stock + 1";
   private static final String ROUND = "(fencecache.append_batch(0, 0)).next_write_number";
 
   @BeforeEach
@@ -167,6 +170,90 @@ class WriteNumberIT extends ViewFixture {
     // The last chunk has 20 rows, and the earlier ones had 400.
     assertThat(queryLong(connection, visitQuery) - startCount).isBetween(20L, 40L);
     connection.commit();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void raisesVersionForOpenWriteWhileCopyOfTableIsWritten(boolean isFolded) throws SQLException {
+    copyTableWithTrigger();
+    runSql(UPDATE);
+    Connection writer = beginTransaction(UPDATE);
+    for (int index = 0; index < 2; index++) {
+      queryLong(connection, "nextval('fencecache.write_number')");
+      runSql(COPY_UPDATE);
+    }
+    summarizeWrites(isFolded);
+    long version = readVersion();
+
+    writer.commit();
+
+    assertThat(readVersion()).isGreaterThan(version);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsVersionWhenWriteOfCopyCommitsLate(boolean isFolded) throws SQLException {
+    copyTableWithTrigger();
+    Connection writer = beginTransaction(COPY_UPDATE);
+    runSql(UPDATE);
+    queryLong(connection, ROUND);
+    runSql(UPDATE);
+    storeCheckpoint();
+    writer.commit();
+    long version = readVersion();
+
+    changeOwnSchema("SELECT fencecache.fold_writes('{%s}')".formatted(isFolded ? "item:1" : ""));
+    truncateChunk(1000, "");
+
+    assertThat(readVersion()).isEqualTo(version);
+    truncateLog();
+    assertThat(readVersion()).isEqualTo(version);
+  }
+
+  @Test
+  void raisesVersionForOpenWriteOfViewThatReplacedTable() throws SQLException {
+    runSql(
+        """
+        CREATE TABLE part (id integer PRIMARY KEY, item_id integer, price integer);
+        CREATE INDEX ON part (item_id, id);
+        INSERT INTO part VALUES (1, 1, 0)
+        """);
+    runSql(UPDATE);
+    var installer = new Installer(connection);
+    installer.runScript(installer.planUninstall(List.of("item"), List.of()));
+    installViews(
+        """
+        "item": {"table": "item", "embed": {"parts": {"table": "part", "on": ["item_id"]}}}
+        """);
+    Connection writer = beginTransaction("UPDATE part SET price = 1");
+    queryLong(connection, ROUND);
+    runSql(UPDATE);
+    truncateLog();
+    long version = readVersion();
+
+    writer.commit();
+
+    assertThat(readVersion()).isGreaterThan(version);
+  }
+
+  private void copyTableWithTrigger() throws SQLException {
+    runSql(
+        """
+        CREATE TABLE item_copy AS TABLE item;
+        DO $$ BEGIN
+          EXECUTE (SELECT replace(pg_get_triggerdef(oid), 'public.item', 'public.item_copy') FROM pg_trigger
+                    WHERE tgrelid = 'item'::regclass AND tgname = 'fencecache_record_write');
+        END $$
+        """);
+  }
+
+  private void summarizeWrites(boolean isFolded) throws SQLException {
+    if (isFolded) {
+      queryLong(connection, ROUND);
+      changeOwnSchema("SELECT fencecache.fold_writes('{item:1}')");
+    } else {
+      truncateLog();
+    }
   }
 
   private Row truncateChunk(int chunkSize, String cursor) throws SQLException {

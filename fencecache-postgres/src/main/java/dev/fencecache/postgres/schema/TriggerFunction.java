@@ -26,8 +26,10 @@ final class TriggerFunction {
       "INSERT INTO fencecache.outbox (transaction_id, write_number, write_id, key, is_view) ";
   private static final String WRITE_IDS =
       "pg_catalog.pg_current_xact_id(), fencecache.get_next_write_number(), fencecache.get_next_write_id()";
-  private static final String INSERT_WRITE =
-      INSERT_INTO_OUTBOX + "VALUES (" + WRITE_IDS + ", %s, %s)";
+  private static final String INSERT_LOCKED_WRITE =
+      INSERT_INTO_OUTBOX + "VALUES (" + WRITE_IDS + ", %s, false)";
+  private static final String INSERT_UNLOCKED_WRITE =
+      INSERT_INTO_OUTBOX + "VALUES (" + WRITE_IDS + ", %s, true) ON CONFLICT DO NOTHING";
 
   private static final String HAS_BULK_WRITE =
       "pg_catalog.texteq(pg_catalog.current_setting('fencecache.has_bulk_write', true), 'on')";
@@ -40,31 +42,6 @@ final class TriggerFunction {
   /** The errors of an expression whose plan no longer fits the table. */
   private static final String PLAN_ERRORS =
       "syntax_error_or_access_rule_violation OR invalid_schema_name OR internal_error";
-
-  /**
-   * A key that the row had before has the row's lock. A new one needs its own, which usually has no
-   * row yet.
-   */
-  private static final String RECORD_ROW =
-      """
-        IF %1$s THEN
-          %2$s;
-        END IF;
-        IF %3$s THEN
-          IF keys[1] IS NOT NULL OR pg_catalog.texteq(TG_OP, 'INSERT') THEN
-            INSERT INTO fencecache.key_lock VALUES (pg_catalog.pg_current_xact_id(), keys[2]) ON CONFLICT DO NOTHING;
-            IF NOT FOUND THEN
-              PERFORM fencecache.lock_key(keys[2]);
-            END IF;
-          END IF;
-          %4$s;
-        END IF;
-      """
-          .formatted(
-              createLengthTest("keys[1]"),
-              INSERT_WRITE.formatted("keys[1]", false),
-              createLengthTest("keys[2]"),
-              INSERT_WRITE.formatted("keys[2]", false));
 
   private record Use(Definition definition, Source source, int sourceIndex) {
     boolean isListing() {
@@ -147,6 +124,7 @@ final class TriggerFunction {
         END;
         IF (%13$s) IS NOT TRUE THEN
           PERFORM fencecache.record_renumbered_write(%1$s);
+      %15$s\
         END IF;
       %4$s%5$s\
         %14$s;
@@ -158,7 +136,7 @@ final class TriggerFunction {
                 .map(use -> createKeyPair(use, "OLD", "NEW"))
                 .collect(Collectors.joining(",\n      ")),
             Scripts.quoteArray(uses.stream().map(TriggerFunction::createKeyQuery).toList()),
-            hasTable ? RECORD_ROW : createMarkerStatement(),
+            hasTable ? createRowStatements(INSERT_LOCKED_WRITE) : createMarkerStatement(),
             createViewStatements(hasTable ? 1 : 0),
             MAX_TRANSACTION_WRITE_COUNT,
             Sql.quoteLiteral(table.toSql()),
@@ -168,7 +146,52 @@ final class TriggerFunction {
             HAS_BULK_WRITE,
             PLAN_ERRORS,
             createTableTest("matched_id"),
-            createReturnStatement());
+            createReturnStatement(),
+            hasTable ? createOtherTablePath() : "");
+  }
+
+  /**
+   * A key that the row had before has the row's lock. A new one needs its own, which usually has no
+   * row yet.
+   *
+   * @param insert formats the statement that records a key
+   */
+  private static String createRowStatements(String insert) {
+    return """
+        IF %1$s THEN
+          %2$s;
+        END IF;
+        IF %3$s THEN
+          IF keys[1] IS NOT NULL OR pg_catalog.texteq(TG_OP, 'INSERT') THEN
+            INSERT INTO fencecache.key_lock VALUES (pg_catalog.pg_current_xact_id(), keys[2]) ON CONFLICT DO NOTHING;
+            IF NOT FOUND THEN
+              PERFORM fencecache.lock_key(keys[2]);
+            END IF;
+          END IF;
+          %4$s;
+        END IF;
+      """
+        .formatted(
+            createLengthTest("keys[1]"),
+            insert.formatted("keys[1]"),
+            createLengthTest("keys[2]"),
+            insert.formatted("keys[2]"));
+  }
+
+  /**
+   * A table with another name can be ours, until it is renamed back, so its writes are recorded. It
+   * can also be a copy with our trigger, whose row locks do not exclude the writers of our keys.
+   */
+  private String createOtherTablePath() {
+    return """
+          IF (%s) IS NOT TRUE THEN
+      %s\
+            keys[1:2] := '{NULL,NULL}';
+          END IF;
+      """
+        .formatted(
+            createTableTest("pg_catalog.to_regclass(" + Sql.quoteLiteral(table.toSql()) + ")"),
+            createRowStatements(INSERT_UNLOCKED_WRITE).indent(4));
   }
 
   private String quotePrefixes() {
@@ -213,7 +236,7 @@ final class TriggerFunction {
             createKey(use, "NEW", condition),
             PLAN_ERRORS,
             createLengthTest("written_key"),
-            INSERT_WRITE.formatted("written_key", false),
+            INSERT_LOCKED_WRITE.formatted("written_key"),
             createReturnStatement());
   }
 

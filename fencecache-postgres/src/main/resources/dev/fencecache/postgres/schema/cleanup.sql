@@ -3,7 +3,7 @@ CREATE OR REPLACE FUNCTION fencecache.get_cleanup_page_size() RETURNS integer
 LANGUAGE sql IMMUTABLE AS 'SELECT 10000';
 
 -- Deletes the outbox rows that list_writes returns, and adds them to the summaries. Returns their number
--- and the last one. If that leaves no row of to_snapshot, a table key's remaining writes have at least
+-- and the last one. If that leaves no row of to_snapshot, a key's remaining locked writes have at least
 -- the number of its last deleted one, so its reads need not visit the dead rows.
 CREATE OR REPLACE FUNCTION fencecache.summarize_page(
   from_snapshot pg_snapshot, to_snapshot pg_snapshot, page_size integer, INOUT last_write text[], OUT row_count integer)
@@ -17,23 +17,23 @@ BEGIN
   last_write := (SELECT ARRAY[transaction_id::text, write_id::text] FROM fencecache.outbox WHERE ctid = row_ids[row_count]);
   WITH deleted AS (
     DELETE FROM fencecache.outbox WHERE ctid = ANY (row_ids)
-    RETURNING key, write_number, CASE WHEN NOT is_view THEN coalesce(permit_number, write_number) END AS edit_number)
+    RETURNING key, write_number, coalesce(permit_number, write_number) AS edit_number,
+              CASE WHEN NOT is_view THEN write_number END AS locked_number)
   MERGE INTO fencecache.write_summary s
-  USING (SELECT key, max(write_number), max(edit_number), array_agg(write_number)
-           FROM (SELECT * FROM deleted ORDER BY key) sorted GROUP BY key) d (key, write_number, edit_number, numbers)
+  USING (SELECT key, max(write_number), max(edit_number), array_agg(locked_number),
+                CASE WHEN row_count < page_size THEN max(locked_number) END
+           FROM (SELECT * FROM deleted ORDER BY key) sorted GROUP BY key)
+          d (key, write_number, edit_number, locked_numbers, folded_number)
      ON s.key = d.key
-   WHEN MATCHED AND d.write_number >= s.folded_number THEN UPDATE
+   WHEN MATCHED AND (s.folded_number > ALL (locked_numbers)) IS NOT TRUE THEN UPDATE
     SET write_number = greatest(s.write_number, d.write_number), edit_number = greatest(s.edit_number, d.edit_number),
-        write_count = s.write_count + CASE WHEN s.folded_number <= ALL (numbers) THEN cardinality(numbers)
-                        ELSE (SELECT count(*) FROM unnest(numbers) number WHERE number >= s.folded_number) END,
-        folded_number = CASE WHEN d.edit_number IS NULL OR row_count = page_size THEN s.folded_number
-                             ELSE d.write_number END,
-        absent_since = NULL
+        write_count = s.write_count + cardinality(locked_numbers) - CASE WHEN s.folded_number > ANY (locked_numbers)
+          THEN (SELECT count(*) FROM unnest(locked_numbers) number WHERE number < s.folded_number) ELSE 0 END,
+        folded_number = greatest(s.folded_number, d.folded_number), absent_since = NULL
    -- No prefix starts with another.
    WHEN NOT MATCHED AND starts_with(d.key, prefixes[width_bucket(d.key, prefixes)]) THEN
    INSERT (write_number, write_count, edit_number, folded_number, key)
-   VALUES (d.write_number, cardinality(numbers), coalesce(d.edit_number, 0),
-           CASE WHEN d.edit_number IS NULL OR row_count = page_size THEN 0 ELSE d.write_number END, d.key);
+   VALUES (d.write_number, cardinality(locked_numbers), d.edit_number, coalesce(d.folded_number, 0), d.key);
   PERFORM fencecache.verify_own_writes();
 END $$;
 
@@ -94,7 +94,7 @@ BEGIN
 END $$;
 
 -- Adds the earlier outbox rows of frequently written table keys to their summaries, so that reads skip
--- them. A key's write numbers never fall, so no row can follow that has a lower one than a visible row.
+-- them. The numbers of a key's locked writes never fall, so none can follow that is below a visible one.
 CREATE OR REPLACE FUNCTION fencecache.fold_writes(keys text[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM fencecache.lock_summaries();
@@ -102,16 +102,15 @@ BEGIN
   SELECT earlier.*, last.write_number, keys.key
     FROM (SELECT DISTINCT unnest(keys)) keys (key),
          (SELECT snapshot FROM fencecache.batch ORDER BY position DESC LIMIT 1) head,
-         LATERAL (SELECT write_number, is_view FROM fencecache.outbox
-                   WHERE key = keys.key AND pg_visible_in_snapshot(transaction_id, head.snapshot)
+         LATERAL (SELECT write_number FROM fencecache.outbox
+                   WHERE key = keys.key AND NOT is_view AND pg_visible_in_snapshot(transaction_id, head.snapshot)
                    ORDER BY write_number DESC LIMIT 1) last,
          LATERAL (SELECT max(write_number), count(*), max(coalesce(permit_number, write_number))
                     FROM fencecache.outbox
-                   WHERE key = keys.key AND write_number < last.write_number AND write_number >= coalesce(
+                   WHERE key = keys.key AND NOT is_view AND write_number < last.write_number AND write_number >= coalesce(
                            (SELECT folded_number FROM fencecache.write_summary WHERE key = keys.key), 0)
                   HAVING count(*) > 0) earlier
-   WHERE NOT last.is_view AND keys.key ^@ ANY (ARRAY(
-           SELECT key_prefix FROM fencecache.source_table WHERE is_writable))
+   WHERE keys.key ^@ ANY (ARRAY(SELECT key_prefix FROM fencecache.source_table WHERE is_writable))
   ON CONFLICT (key) DO UPDATE
      SET write_number = greatest(s.write_number, excluded.write_number),
          write_count = s.write_count + excluded.write_count,
@@ -207,6 +206,7 @@ DECLARE
   last_number CONSTANT bigint := pg_sequence_last_value('fencecache.write_number');
   oldest_open_id CONSTANT xid8 := (SELECT pg_snapshot_xmin(pg_current_snapshot()));
   cached fencecache.cached_table;
+  is_view boolean;
   swept_keys text[];
   absent_keys text[];
   changed_row_count integer := 0;
@@ -220,9 +220,10 @@ BEGIN
   IF NOT FOUND OR cached.definition::json ->> 'list' = 'true' THEN
     RETURN false;
   END IF;
+  is_view := cached.definition::json ->> 'kind' = 'view';
   SELECT array_agg(key ORDER BY key),
          coalesce(array_agg(key) FILTER (
-           WHERE edit_number <= (SELECT permit_floor FROM fencecache.forgotten_request)), '{}')
+           WHERE is_view OR edit_number <= (SELECT permit_floor FROM fencecache.forgotten_request)), '{}')
     INTO swept_keys, absent_keys
     FROM (SELECT * FROM fencecache.write_summary
            WHERE key >= prefix AND key > coalesce(cached.sweep_after_key, '')
@@ -230,8 +231,8 @@ BEGIN
   PERFORM fencecache.load_indexes(prefix) WHERE absent_keys <> '{}';
   absent_keys := fencecache.list_absent_keys(cached, absent_keys);
   IF absent_keys <> '{}' THEN
-    changed_row_count := CASE cached.definition::json ->> 'kind'
-      WHEN 'view' THEN fencecache.collect_view_summaries(absent_keys, last_number, oldest_open_id)
+    changed_row_count := CASE
+      WHEN is_view THEN fencecache.collect_view_summaries(absent_keys, last_number, oldest_open_id)
       ELSE fencecache.collect_table_summaries(cached, absent_keys, last_number) END;
     PERFORM nextval('fencecache.write_number')
        FROM (SELECT max(write_number + write_count) FROM fencecache.write_summary

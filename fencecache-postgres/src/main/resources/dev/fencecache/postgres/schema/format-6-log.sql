@@ -6,3 +6,7 @@
 ALTER TABLE fencecache.history RENAME slot_counts TO checkpoint_slot_counts;
 UPDATE fencecache.history
    SET checkpoint_slot_counts = ARRAY(SELECT unnest(checkpoint_slot_counts) + (1 << 27)) WHERE true;
+
+-- Rows with is_view are never folded, so one range has them and a key's other unfolded rows.
+DROP INDEX fencecache.outbox_keys;
+CREATE INDEX outbox_keys ON fencecache.outbox (key, is_view, write_number, write_id);

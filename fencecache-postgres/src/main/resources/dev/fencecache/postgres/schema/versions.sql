@@ -1,5 +1,8 @@
 -- A key's version is its highest write number plus its number of writes, over its summary and its
 -- outbox rows. It depends only on the set of visible writes, and rises whenever that set grows.
+--
+-- An outbox row has is_view unless its writer held the key's lock. Such rows commit in any order, so they
+-- count until they are deleted. The others are in the summary once they are below its folded_number.
 
 -- Returns the odd number between the last draw and the next. It draws none, because nextval would
 -- replace the lastval() from which an application or its trigger takes the id of the row that it
@@ -38,7 +41,8 @@ RETURNS TABLE (write_number bigint, write_count bigint, edit_number bigint, fore
                FILTER (WHERE transaction_id IS DISTINCT FROM pg_current_xact_id_if_assigned()) AS foreign_edit_number,
              max(write_id) FILTER (WHERE NOT fencecache.is_sequenced(transaction_id, batch_snapshot))
                AS unsequenced_id
-        FROM fencecache.outbox WHERE key = written_key AND write_number >= coalesce(s.folded_number, 0)) o
+        FROM fencecache.outbox
+       WHERE key = written_key AND (is_view, write_number) >= (false, coalesce(s.folded_number, 0))) o
 $$;
 
 -- Returns the version of a key with one write of this number, less 1. With 0, the key has no write.

@@ -346,7 +346,7 @@ END $$;
 CREATE OR REPLACE FUNCTION fencecache.find_last_write(written_key text, OUT write fencecache.outbox)
 LANGUAGE plpgsql AS $$
 BEGIN
-  SELECT * INTO write FROM fencecache.outbox WHERE key = written_key
+  SELECT * INTO write FROM fencecache.outbox WHERE key = written_key AND NOT is_view
    ORDER BY write_number DESC, write_id DESC LIMIT 1;
 END $$;
 
