@@ -203,18 +203,32 @@ class ConcurrentMigrationIT extends ViewFixture {
     assertThat(readKey("file:logo")).isInstanceOf(Refused.class);
   }
 
-  @Test
-  void invalidatesTableNoLaterThanWriteThatFollowsItsMigration() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4, 5})
+  void invalidatesTableNoLaterThanWriteThatFollowsItsMigration(int earlierChangeCount)
+      throws SQLException {
     Connection lock = blockRoundsAfterCatalogCheck();
+    int lastCheckNumber = Math.max(1, earlierChangeCount);
+    Sql.runStatements(
+        lock, "SELECT pg_advisory_lock(generate_series(1, ?))", lastCheckNumber);
+    lock.commit();
+    String change = "SELECT fencecache.record_bulk_write('{file:}')";
+    runSql(change + " WHERE " + (earlierChangeCount > 0));
     var round = CompletableFuture.runAsync(() -> server.runSql(ROUND), Thread::startVirtualThread);
     waitForBlockedSession();
+    for (int checkNumber = 1; checkNumber < lastCheckNumber; checkNumber++) {
+      runSql(change);
+      Sql.runStatements(lock, "SELECT pg_advisory_unlock(?)", checkNumber);
+      waitForBlockedSession();
+    }
 
     runSql("INSERT INTO offer_spare VALUES (21);" + ATTACH);
     runSql("UPDATE file SET body = 'offer:21'");
-    lock.commit();
+    Sql.runStatements(lock, "SELECT pg_advisory_unlock_all()");
     round.join();
     runRound();
 
+    assertThat(queryLong(connection, "SELECT count(*) FROM fencecache.bulk_write")).isZero();
     String firstPosition =
         "SELECT min(position) FROM fencecache.batch, fencecache.outbox WHERE key LIKE 'file:%' AND ";
     assertThat(

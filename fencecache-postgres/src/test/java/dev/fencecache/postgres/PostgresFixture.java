@@ -189,6 +189,7 @@ abstract class PostgresFixture {
   /**
    * Makes rounds wait after their comparison of fingerprints, until the returned session commits.
    * They take the general path, since the short one has one snapshot for its check and its batch.
+   * A round's n-th comparison waits for the advisory lock n.
    */
   Connection blockRoundsAfterCatalogCheck() throws SQLException {
     changeOwnSchema(
@@ -196,10 +197,11 @@ abstract class PostgresFixture {
         CREATE OR REPLACE FUNCTION fencecache.has_only_recorded_changes(head fencecache.batch)
         RETURNS boolean LANGUAGE sql AS 'SELECT false';
         ALTER FUNCTION fencecache.record_changes RENAME TO record_changes_without_wait;
-        CREATE FUNCTION fencecache.record_changes() RETURNS TABLE (prefix text, cause text)
+        CREATE FUNCTION fencecache.record_changes(must_defer boolean) RETURNS TABLE (prefix text, cause text)
         LANGUAGE plpgsql SET lock_timeout = 0 AS $$ BEGIN
-          RETURN QUERY SELECT * FROM fencecache.record_changes_without_wait();
-          PERFORM pg_advisory_xact_lock(1);
+          RETURN QUERY SELECT * FROM fencecache.record_changes_without_wait(must_defer);
+          PERFORM set_config('test.check_number', (check_number + 1)::text, true), pg_advisory_xact_lock(check_number + 1)
+             FROM coalesce(nullif(current_setting('test.check_number', true), '')::bigint, 0) check_number;
         END $$
         """);
     return beginTransaction("SELECT pg_advisory_xact_lock(1)");

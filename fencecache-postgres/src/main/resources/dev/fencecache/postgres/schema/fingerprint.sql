@@ -382,8 +382,9 @@ END $$;
 -- Stores the new fingerprints, and raises the versions of the key prefixes whose values may have
 -- changed without outbox rows. The caller holds the log's lock, and takes its snapshot afterwards.
 -- A prefix with a pinned offset is returned at once, and again when its versions have risen. In between,
--- its row of bulk_write with deferral_id keeps it from being served.
-CREATE OR REPLACE FUNCTION fencecache.record_changes() RETURNS TABLE (prefix text, cause text)
+-- its row of bulk_write with deferral_id keeps it from being served. With must_defer that holds for every
+-- changed prefix, and the caller needs no later snapshot.
+CREATE OR REPLACE FUNCTION fencecache.record_changes(must_defer boolean) RETURNS TABLE (prefix text, cause text)
 LANGUAGE plpgsql AS $$
 DECLARE
   deferral_id CONSTANT xid8 := '0';
@@ -434,7 +435,7 @@ BEGIN
     CONTINUE WHEN (cause IS NULL AND NOT is_deferred)
                OR fencecache.find_problem(old_facts) || fencecache.find_problem(new_facts) <> '';
     -- Each API commit that used the old offset is in the caller's snapshot, or will abort.
-    IF NOT fencecache.try_lock_version_offset(prefix, may_wait => NOT is_deferred) THEN
+    IF must_defer OR NOT fencecache.try_lock_version_offset(prefix, may_wait => NOT is_deferred) THEN
       INSERT INTO fencecache.bulk_write VALUES (deferral_id, prefix) ON CONFLICT DO NOTHING;
       IF cause IS NOT NULL THEN
         RETURN NEXT;

@@ -116,15 +116,16 @@ BEGIN
   appended.is_every_key := false;
   appended.changed_prefixes := '{}';
   appended.causes := '{}';
-  -- The snapshot must follow each rise of versions. It also precedes a check that finds no change,
-  -- so that no write gets an earlier position than a migration before it.
+  -- The snapshot must follow each rise of versions. It also precedes the last check, so that no write gets an
+  -- earlier position than a migration before it. That check therefore leaves any rise to the next round.
   FOR check_count IN 1 .. max_check_count LOOP
     EXIT WHEN NOT needs_check;
     SELECT array_agg(prefix) AS prefixes, array_agg(cause) AS causes INTO changes
-      FROM fencecache.record_changes();
+      FROM fencecache.record_changes(check_count = max_check_count);
     EXIT WHEN changes.prefixes IS NULL;
     appended.changed_prefixes := appended.changed_prefixes || changes.prefixes;
     appended.causes := appended.causes || changes.causes;
+    EXIT WHEN check_count = max_check_count;
     appended.snapshot := (SELECT pg_current_snapshot());
   END LOOP;
   IF appended.changed_prefixes <> '{}' THEN
