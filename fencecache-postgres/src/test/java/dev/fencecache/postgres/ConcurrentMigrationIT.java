@@ -209,8 +209,7 @@ class ConcurrentMigrationIT extends ViewFixture {
       throws SQLException {
     Connection lock = blockRoundsAfterCatalogCheck();
     int lastCheckNumber = Math.max(1, earlierChangeCount);
-    Sql.runStatements(
-        lock, "SELECT pg_advisory_lock(generate_series(1, ?))", lastCheckNumber);
+    Sql.runStatements(lock, "SELECT pg_advisory_lock(generate_series(1, ?))", lastCheckNumber);
     lock.commit();
     String change = "SELECT fencecache.record_bulk_write('{file:}')";
     runSql(change + " WHERE " + (earlierChangeCount > 0));

@@ -188,8 +188,8 @@ abstract class PostgresFixture {
 
   /**
    * Makes rounds wait after their comparison of fingerprints, until the returned session commits.
-   * They take the general path, since the short one has one snapshot for its check and its batch.
-   * A round's n-th comparison waits for the advisory lock n.
+   * They take the general path, since the short one has one snapshot for its check and its batch. A
+   * round's n-th comparison waits for the advisory lock n.
    */
   Connection blockRoundsAfterCatalogCheck() throws SQLException {
     changeOwnSchema(
