@@ -4,7 +4,6 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.postgres.CommitStatement.Request;
-import dev.fencecache.postgres.schema.CachedTable;
 import dev.fencecache.postgres.schema.TableCatalog;
 import dev.fencecache.postgres.schema.TableCatalog.RowAddress;
 import java.nio.ByteBuffer;
@@ -27,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stage a condition or a permit on a key that the group has written needs a later stage
  * @param step orders the writes of one key. Neither is used if the order of all writes matters
+ * @param address null if the request has no writes and the key no table
  */
 record ApiWrite(
     int stage,
@@ -35,7 +35,7 @@ record ApiWrite(
     byte[] digest,
     Duration retention,
     int step,
-    RowAddress address,
+    @Nullable RowAddress address,
     Write write) {
   private record Attribute(
       String sqlType,
@@ -50,7 +50,7 @@ record ApiWrite(
           new Attribute("bytea", byte[][]::new, ApiWrite::digest),
           new Attribute("integer", Integer[]::new, ApiWrite::step),
           createText("text", ApiWrite::getKeyPrefix),
-          createText("text", write -> write.address.primaryKey()),
+          createText("text", write -> write.address == null ? "" : write.address.primaryKey()),
           new Attribute("bytea", byte[][]::new, write -> write.write.value()),
           createBigint(write -> write.write.expectedVersion()),
           new Attribute("integer", Integer[]::new, ApiWrite::stage),
@@ -121,8 +121,14 @@ record ApiWrite(
         stage, transactionIndex, request, digest, retention, step, address, shortWrite);
   }
 
+  /** Requires that the request has writes. */
+  RowAddress getAddress() {
+    return Objects.requireNonNull(address);
+  }
+
+  /** Returns the empty string for a key that has no table. */
   String getKeyPrefix() {
-    return address.table().keyPrefix();
+    return address == null ? "" : address.table().keyPrefix();
   }
 
   private static Attribute createText(String sqlType, Function<ApiWrite, @Nullable Object> getter) {
@@ -139,12 +145,12 @@ record ApiWrite(
         .collect(Collectors.joining(", "));
   }
 
-  private static RowAddress resolveKey(TableCatalog catalog, Request request, Write write)
+  private static @Nullable RowAddress resolveKey(TableCatalog catalog, Request request, Write write)
       throws SQLException {
     RowAddress address = catalog.resolveKey(write.key());
     if (!request.hasWrites()) {
       // The key itself can be what is invalid.
-      return new RowAddress(address == null ? CachedTable.RESERVED : address.table(), "");
+      return address == null ? null : new RowAddress(address.table(), "");
     } else if (address == null) {
       throw new SQLDataException(catalog.describeInvalidKey(write.key()), "22023");
     }

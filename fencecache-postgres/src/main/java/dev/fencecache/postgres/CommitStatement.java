@@ -303,7 +303,7 @@ final class CommitStatement {
     List<String> tableNames =
         writes.stream()
             .filter(write -> write.request().hasWrites())
-            .map(write -> write.address().table().table().toSql())
+            .map(write -> write.getAddress().table().table().toSql())
             .distinct()
             .sorted()
             .toList();

@@ -105,7 +105,7 @@ final class PlannedCommit {
     parameters.add(Long.toString(lockTimeoutMillis));
     parameters.addAll(rowParameters);
     parameters.add(shape.fieldNames.toArray(String[]::new));
-    parameters.add(write.address().primaryKey());
+    parameters.add(write.getAddress().primaryKey());
     parameters.add(write.write().value());
     parameters.add(write.write().expectedVersion());
     parameters.addAll(plan.runsUserCode ? rowParameters : write.omitValue().listRowParameters());
@@ -172,7 +172,7 @@ final class PlannedCommit {
 
   /** Returns null for a reserved row, and for a value whose fields only the server can tell. */
   private static @Nullable Shape findShape(TableCatalog catalog, ApiWrite write) {
-    CachedTable table = write.address().table();
+    CachedTable table = write.getAddress().table();
     byte[] value = write.write().value();
     List<String> fieldNames =
         value == null || table.valueColumn() != null ? List.of() : parseFieldNames(value);

@@ -405,6 +405,20 @@ class PermitIT extends PostgresFixture {
   }
 
   @Test
+  void repeatsVersionsAfterTableIsUninstalled() throws SQLException {
+    runSql("CREATE TABLE seller (id integer PRIMARY KEY)");
+    installTable("seller");
+    var transaction =
+        new TransactionRequest(origin.drawPermit(), List.of(SELLER_WRITE, createPriceWrite(1, 11)));
+    Receipt receipt = origin.startCommit(transaction).join();
+    var installer = new Installer(connection);
+
+    installer.runScript(installer.planUninstall(List.of("seller"), List.of()));
+
+    assertThat(origin.startCommit(transaction).join().versions()).isEqualTo(receipt.versions());
+  }
+
+  @Test
   void numbersWritesOfOneRowInOneBatchInCommitOrder() {
     var commits =
         origin.startCommits(

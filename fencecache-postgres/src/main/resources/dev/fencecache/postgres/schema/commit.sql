@@ -209,16 +209,17 @@ END $$;
 
 -- Returns the versions of a committed request, whose writes are among writes. A fork can have raised
 -- them. After a rise of the whole table's versions they stay, since the values may have changed.
+-- So they do if the table was uninstalled.
 CREATE OR REPLACE FUNCTION fencecache.list_repeated_versions(
   request fencecache.request, writes fencecache.api_write[]) RETURNS bigint[] LANGUAGE plpgsql AS $$
 BEGIN
   RETURN ARRAY(
-    SELECT CASE WHEN write_count IS NULL OR version - write_count < t.version_offset THEN version
-                ELSE fencecache.compute_version(t, write_number) + write_count END
+    SELECT CASE WHEN version - write_count >= t.version_offset
+                THEN fencecache.compute_version(t, write_number) + write_count ELSE version END
       FROM unnest(request.write_numbers, request.write_counts, request.versions,
                   ARRAY(SELECT key_prefix FROM unnest(writes) WHERE request_id = request.id))
            WITH ORDINALITY w (write_number, write_count, version, key_prefix)
-      JOIN fencecache.cached_table t USING (key_prefix) ORDER BY ordinality);
+      LEFT JOIN fencecache.cached_table t USING (key_prefix) ORDER BY ordinality);
 END $$;
 
 -- Returns the highest write number and the number of writes that each applied write leaves its key with.
