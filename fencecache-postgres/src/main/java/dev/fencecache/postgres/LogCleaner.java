@@ -24,7 +24,9 @@ final class LogCleaner {
       wrapStatement(
           """
           UPDATE fencecache.history
-             SET checkpoint_position = ?, checkpoint_slot_counts = ?, checkpoint_at = now()
+             SET checkpoint_position = ?, checkpoint_slot_counts = ?, checkpoint_at = now(),
+                 outbox_bytes = pg_relation_size('fencecache.outbox'),
+                 listing_change_bytes = pg_relation_size('fencecache.listing_change')
            WHERE id = ? AND checkpoint_position <= ?
           """);
   private static final String TRUNCATE_SQL =

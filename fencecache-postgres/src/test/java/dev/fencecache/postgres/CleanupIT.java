@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Our tables stay bounded. */
 class CleanupIT extends PostgresFixture {
@@ -36,19 +38,9 @@ class CleanupIT extends PostgresFixture {
   void trimsOutboxWhileNoOriginRuns() throws Exception {
     LogPosition start = origin.probe();
     long version = origin.read("product:1").version();
-    closeResource(origin);
-    TestOrigin.waitUntil(
-        () ->
-            queryLong(
-                    connection,
-                    "SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'client backend'")
-                == 1);
+    stopOrigin();
     runSql("INSERT INTO product SELECT generate_series(3, 1000)");
-    changeOwnSchema(
-        """
-        CREATE OR REPLACE FUNCTION fencecache.get_max_outbox_bytes() RETURNS bigint RETURN 0;
-        UPDATE fencecache.history SET checkpoint_at = now() - interval '1 hour'
-        """);
+    simulateLongOutage(0);
 
     for (int price = 1; price <= 60; price++) {
       runSql("UPDATE product SET price = " + price);
@@ -60,6 +52,25 @@ class CleanupIT extends PostgresFixture {
     assertThat(origin.getLineage().containsPosition(start)).isFalse();
     assertThat(origin.readText("product:1")).contains("60");
     assertThat(origin.read("product:1").version()).isGreaterThan(version);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsHistoryAfterOutageIfOnlyDeadRowsFillOutbox(boolean growsDuringOutage) throws Exception {
+    String abortedLoad = "BEGIN; INSERT INTO product SELECT generate_series(3, 3000); ROLLBACK";
+    if (!growsDuringOutage) {
+      runSql(abortedLoad);
+    }
+    runSql("UPDATE product SET price = 0");
+    waitForRowCounts(2);
+    LogPosition start = origin.probe();
+    stopOrigin();
+    runSql(growsDuringOutage ? abortedLoad : "UPDATE product SET price = 1");
+    simulateLongOutage(100_000);
+
+    runSql("SELECT fencecache.trim_outbox() FROM generate_series(1, 20)");
+
+    assertThat(startPrimaryOrigin().getLineage().containsPosition(start)).isTrue();
   }
 
   @Test
@@ -191,6 +202,25 @@ class CleanupIT extends PostgresFixture {
 
     assertThat(restarted.readSlotCounts().counts()).isEqualTo(expectedCounts.counts());
     assertThatThrownBy(() -> restarted.readOutbox(start)).hasMessageContaining("TRUNCATED");
+  }
+
+  private void stopOrigin() throws Exception {
+    closeResource(origin);
+    TestOrigin.waitUntil(
+        () ->
+            queryLong(
+                    connection,
+                    "SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'client backend'")
+                == 1);
+  }
+
+  private void simulateLongOutage(int maxOutboxBytes) throws SQLException {
+    changeOwnSchema(
+        """
+        CREATE OR REPLACE FUNCTION fencecache.get_max_outbox_bytes() RETURNS bigint RETURN %d;
+        UPDATE fencecache.history SET checkpoint_at = now() - interval '1 hour'
+        """
+            .formatted(maxOutboxBytes));
   }
 
   private void waitForRowCounts(int summaryCount) {

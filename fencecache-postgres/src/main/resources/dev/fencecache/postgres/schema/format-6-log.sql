@@ -10,3 +10,10 @@ UPDATE fencecache.history
 -- Rows with is_view are never folded, so one range has them and a key's other unfolded rows.
 DROP INDEX fencecache.outbox_keys;
 CREATE INDEX outbox_keys ON fencecache.outbox (key, is_view, write_number, write_id);
+
+-- The sizes of outbox and listing_change as of checkpoint_at. See trim_table.
+ALTER TABLE fencecache.history ADD outbox_bytes bigint, ADD listing_change_bytes bigint;
+UPDATE fencecache.history
+   SET outbox_bytes = pg_relation_size('fencecache.outbox'),
+       listing_change_bytes = pg_relation_size('fencecache.listing_change')
+ WHERE true;

@@ -51,6 +51,7 @@ CREATE OR REPLACE FUNCTION fencecache.get_max_outbox_bytes() RETURNS bigint
 LANGUAGE sql IMMUTABLE AS 'SELECT 1073741824';
 
 -- Bounds outbox or listing_change while no cluster cleans it, at the price of a new history.
+-- A file does not shrink, so only its growth since the last checkpoint shows that it has filled up.
 -- A random range of blocks costs the same however many rows are dead.
 CREATE OR REPLACE FUNCTION fencecache.trim_table(table_id regclass) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp
@@ -61,10 +62,14 @@ DECLARE
   first_block bigint;
   start_id tid;
   end_id tid;
+  deleted_row_count integer;
 BEGIN
   IF table_bytes <= fencecache.get_max_outbox_bytes() THEN
     RETURN;
-  ELSIF (SELECT checkpoint_at < now() - interval '10 minutes' FROM fencecache.history) THEN
+  ELSIF (SELECT checkpoint_at < now() - interval '10 minutes'
+                AND table_bytes - fencecache.get_max_outbox_bytes()
+                    > CASE table_id WHEN 'fencecache.outbox'::regclass THEN outbox_bytes ELSE listing_change_bytes END
+           FROM fencecache.history) THEN
     first_block := abs(uuid_hash_extended(gen_random_uuid(), 0)
                        % (table_bytes / current_setting('block_size')::integer)) / block_count * block_count;
     start_id := format('(%s,0)', first_block);
@@ -72,7 +77,8 @@ BEGIN
     EXECUTE format('DELETE FROM %1$s WHERE ctid = ANY (ARRAY(
                       SELECT ctid FROM %1$s WHERE ctid >= $1 AND ctid < $2 AND transaction_id <> pg_current_xact_id()
                          FOR UPDATE SKIP LOCKED))', table_id) USING start_id, end_id;
-    PERFORM fencecache.record_bulk_write('{""}');
+    GET DIAGNOSTICS deleted_row_count = ROW_COUNT;
+    PERFORM fencecache.record_bulk_write('{""}') WHERE deleted_row_count > 0;
   END IF;
 EXCEPTION WHEN serialization_failure THEN
   NULL;  -- Another writer has deleted these rows since this transaction's snapshot.
