@@ -8,6 +8,7 @@ import dev.fencecache.postgres.schema.Installer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,6 +122,26 @@ class WriteNumberIT extends ViewFixture {
     writer.commit();
 
     assertThat(readVersion()).isGreaterThan(version);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"REPEATABLE READ", "SERIALIZABLE"})
+  void insertsKeyWhoseLockRowTheCleanupIsDeleting(String isolation) throws Exception {
+    runSql("INSERT INTO item VALUES (2); DELETE FROM item WHERE id = 2");
+    storeCheckpoint();
+    Connection writer = beginTransaction("SET TRANSACTION ISOLATION LEVEL " + isolation);
+    Connection cleanup =
+        beginTransaction("SET fencecache.is_own_write = on; TABLE fencecache.key_lock FOR UPDATE");
+    var insert = new FutureTask<>(() -> Sql.runStatements(writer, "INSERT INTO item VALUES (2)"));
+    Thread.startVirtualThread(insert);
+    waitForBlockedSession();
+
+    Sql.runStatements(cleanup, "SELECT fencecache.truncate_log(1000)");
+    cleanup.commit();
+
+    insert.get();
+    writer.commit();
+    assertThat(queryLong(connection, "SELECT count(*) FROM fencecache.key_lock")).isOne();
   }
 
   @ParameterizedTest

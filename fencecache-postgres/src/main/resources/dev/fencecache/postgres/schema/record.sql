@@ -3,9 +3,17 @@
 -- The writes to a table's key take turns. Those to an existing row hold its lock, and the others hold
 -- this one. The lock's row remains until the next checkpoint, so that a commit with one snapshot
 -- conflicts with a write that it cannot see.
-CREATE OR REPLACE FUNCTION fencecache.lock_key(written_key text) RETURNS void
+CREATE OR REPLACE FUNCTION fencecache.lock_key(written_key text, may_retry boolean = true) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+  IF may_retry AND current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
+    BEGIN
+      PERFORM fencecache.lock_key(written_key, false);
+      RETURN;
+    EXCEPTION WHEN serialization_failure THEN
+      NULL;  -- The cleanup can have deleted the row meanwhile. A writer leaves one that fails the retry too.
+    END;
+  END IF;
   INSERT INTO fencecache.key_lock AS l VALUES (pg_current_xact_id(), written_key)
   ON CONFLICT (key) DO UPDATE SET transaction_id = excluded.transaction_id
    WHERE l.transaction_id <> excluded.transaction_id;
