@@ -1,7 +1,6 @@
 package dev.fencecache.postgres;
 
 import dev.fencecache.core.data.SlotCounts;
-import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
 import dev.fencecache.postgres.schema.Definition;
@@ -30,7 +29,7 @@ final class LogCleaner {
            WHERE id = ? AND checkpoint_position <= ?
           """);
   private static final String TRUNCATE_SQL =
-      wrapStatement("SELECT * FROM fencecache.truncate_log(fencecache.get_cleanup_page_size(), ?)");
+      wrapStatement("SELECT * FROM fencecache.truncate_log(fencecache.get_cleanup_page_size())");
   private static final String FOLD_SQL = wrapStatement("SELECT fencecache.fold_writes(?)");
   private static final String EXPIRE_SQL =
       wrapStatement("SELECT fencecache.delete_expired_requests(50000) AS has_more");
@@ -52,7 +51,6 @@ final class LogCleaner {
   // Only the running cleanup uses these.
   private final Set<Definition> unfinishedSweeps = new LinkedHashSet<>();
   private int nextSweepIndex;
-  private String truncationCursor = "";
 
   LogCleaner(SqlExecutor executor, CatalogCache catalogCache, PostgresSettings settings) {
     this.executor = executor;
@@ -118,9 +116,7 @@ final class LogCleaner {
     boolean hasMore;
     do {
       do {
-        Row chunk = Sql.queryRow(connection, TRUNCATE_SQL, truncationCursor);
-        truncationCursor = chunk.getString("next_cursor");
-        hasMore = chunk.isTrue("has_more");
+        hasMore = Sql.queryRow(connection, TRUNCATE_SQL).isTrue("has_more");
       } while (hasMore && hasTimeLeft(startNanos));
       for (Definition definition : List.copyOf(unfinishedSweeps)) {
         unfinishedSweeps.remove(definition);

@@ -122,15 +122,10 @@ class CleanupContractIT extends PostgresFixture {
         CREATE OR REPLACE FUNCTION fencecache.get_page_size() RETURNS integer IMMUTABLE RETURN 3;
         CREATE OR REPLACE FUNCTION fencecache.get_cleanup_page_size() RETURNS integer RETURN 2;
         ALTER FUNCTION fencecache.truncate_log RENAME TO truncate_log_without_quota;
-        CREATE FUNCTION fencecache.truncate_log(
-          chunk_size integer, after_cursor text, OUT has_more boolean, OUT next_cursor text)
-        LANGUAGE plpgsql AS $$ BEGIN
+        CREATE FUNCTION fencecache.truncate_log(chunk_size integer, OUT has_more boolean) LANGUAGE plpgsql AS $$
+        BEGIN
           UPDATE public.cleanup_quota SET step_count = step_count - 1 WHERE step_count > 0;
-          IF FOUND THEN
-            SELECT * INTO has_more, next_cursor FROM fencecache.truncate_log_without_quota(chunk_size, after_cursor);
-          ELSE
-            SELECT false, after_cursor INTO has_more, next_cursor;
-          END IF;
+          has_more := CASE WHEN FOUND THEN fencecache.truncate_log_without_quota(chunk_size) ELSE false END;
         END $$
         """);
     var settings =

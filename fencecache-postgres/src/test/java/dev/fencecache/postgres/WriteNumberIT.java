@@ -2,7 +2,6 @@ package dev.fencecache.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.Installer;
 import java.sql.Connection;
@@ -21,6 +20,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WriteNumberIT extends ViewFixture {
   private static final String UPDATE = "UPDATE item SET stock = stock + 1 WHERE id = 1";
   private static final String COPY_UPDATE = "UPDATE item_copy SET stock = stock + 1";
+  private static final String VISIT_QUERY =
+      "SELECT sum(pg_stat_get_xact_tuples_returned(indexrelid)) FROM pg_index"
+          + " WHERE indrelid = 'fencecache.outbox'::regclass";
   private static final String ROUND = "(fencecache.append_batch(0, 0)).next_write_number";
 
   @BeforeEach
@@ -148,7 +150,6 @@ class WriteNumberIT extends ViewFixture {
   @ValueSource(ints = {1, 2, 1000})
   void keepsVersionAfterEachChunkWhenLowerTransactionIdWroteLater(int chunkSize)
       throws SQLException {
-    String cursor = "";
     for (int index = 0; index < 3; index++) {
       Connection laterWriter = beginTransaction("SELECT pg_current_xact_id()");
       runSql(UPDATE);
@@ -158,12 +159,11 @@ class WriteNumberIT extends ViewFixture {
       long version = readVersion();
       storeCheckpoint();
 
-      Row chunk;
+      boolean hasMore;
       do {
-        chunk = truncateChunk(chunkSize, cursor);
-        cursor = chunk.getString("next_cursor");
+        hasMore = truncateChunk(chunkSize);
         assertThat(readVersion()).isEqualTo(version);
-      } while (chunk.isTrue("has_more"));
+      } while (hasMore);
       assertThat(queryLong(connection, "SELECT count(*) FROM fencecache.outbox")).isZero();
     }
   }
@@ -171,25 +171,39 @@ class WriteNumberIT extends ViewFixture {
   @Test
   void visitsNoEarlierDeadRowWhileOldTransactionIsOpen() throws SQLException {
     beginTransaction("INSERT INTO item VALUES (2)");
-    String cursor = "";
     for (int index = 0; index < 20; index++) {
       updateRepeatedly();
       storeCheckpoint();
-      cursor = truncateChunk(1000, cursor).getString("next_cursor");
+      truncateChunk(1000);
     }
     updateRepeatedly();
     storeCheckpoint();
-    String visitQuery =
-        "SELECT sum(pg_stat_get_xact_tuples_returned(indexrelid)) FROM pg_index"
-            + " WHERE indrelid = 'fencecache.outbox'::regclass";
     connection.setAutoCommit(false);
-    long startCount = queryLong(connection, visitQuery);
+    long startCount = queryLong(connection, VISIT_QUERY);
 
-    truncateChunk(1000, cursor);
+    truncateChunk(1000);
     readVersion();
 
     // The last chunk has 20 rows, and the earlier ones had 400.
-    assertThat(queryLong(connection, visitQuery) - startCount).isBetween(20L, 40L);
+    assertThat(queryLong(connection, VISIT_QUERY) - startCount).isBetween(20L, 40L);
+    connection.commit();
+  }
+
+  @Test
+  void visitsNoRowOfOpenTransactionInRoundOrCleanup() throws SQLException {
+    beginTransaction("INSERT INTO item SELECT generate_series(2, 1000)");
+    runSql(UPDATE + "; SET enable_seqscan = off; SET enable_bitmapscan = off");
+    long position = queryLong(connection, "fencecache.get_head_position()");
+    connection.setAutoCommit(false);
+    long startCount = queryLong(connection, VISIT_QUERY);
+
+    queryLong(connection, ROUND);
+    String pageQuery = "SELECT cardinality(keys) FROM fencecache.read_pages(%d, '')";
+    assertThat(queryLong(connection, pageQuery.formatted(position))).isEqualTo(2);
+    runSql("UPDATE fencecache.history SET checkpoint_position = fencecache.get_head_position()");
+    truncateChunk(1000);
+
+    assertThat(queryLong(connection, VISIT_QUERY) - startCount).isBetween(6L, 20L);
     connection.commit();
   }
 
@@ -224,7 +238,7 @@ class WriteNumberIT extends ViewFixture {
     long version = readVersion();
 
     changeOwnSchema("SELECT fencecache.fold_writes('{%s}')".formatted(isFolded ? "item:1" : ""));
-    truncateChunk(1000, "");
+    truncateChunk(1000);
 
     assertThat(readVersion()).isEqualTo(version);
     truncateLog();
@@ -277,11 +291,11 @@ class WriteNumberIT extends ViewFixture {
     }
   }
 
-  private Row truncateChunk(int chunkSize, String cursor) throws SQLException {
+  private boolean truncateChunk(int chunkSize) throws SQLException {
     runSql(
         "SET fencecache.is_own_write = on; SET enable_seqscan = off; SET enable_bitmapscan = off");
-    return Sql.queryRow(
-        connection, "SELECT * FROM fencecache.truncate_log(?, ?)", chunkSize, cursor);
+    return Sql.queryRow(connection, "SELECT * FROM fencecache.truncate_log(?)", chunkSize)
+        .isTrue("has_more");
   }
 
   private void storeCheckpoint() throws SQLException {
@@ -292,7 +306,7 @@ class WriteNumberIT extends ViewFixture {
 
   private void truncateLog() throws SQLException {
     storeCheckpoint();
-    truncateChunk(1000, "");
+    truncateChunk(1000);
   }
 
   private long updateRepeatedly() throws SQLException {

@@ -43,46 +43,47 @@ BEGIN
   PERFORM pg_advisory_xact_lock('fencecache.write_summary'::regclass::integer, 0);
 END $$;
 
--- Deletes a chunk of the log before the checkpoint. next_cursor is the after_cursor of the next call,
--- which then does not scan the dead rows that an old snapshot keeps from being vacuumed. It holds the
--- history, the last position whose writes are deleted, and for a large chunk its end and last write.
-CREATE OR REPLACE FUNCTION fencecache.truncate_log(
-  chunk_size integer, after_cursor text = '', OUT has_more boolean, OUT next_cursor text)
+-- Deletes a chunk of the log before the checkpoint. With cleanup_cursor, no origin scans the dead rows that
+-- an old snapshot keeps from being vacuumed.
+CREATE OR REPLACE FUNCTION fencecache.truncate_log(chunk_size integer, OUT has_more boolean)
 LANGUAGE plpgsql SET enable_sort = off AS $$
 DECLARE
   chunk_batch_count CONSTANT integer := 16;
-  state text[] := nullif(after_cursor, '');
   history record;
+  progress fencecache.cleanup_cursor;
   from_batch fencecache.batch;
   to_batch fencecache.batch;
   page record;
   lock_row_count integer;
 BEGIN
   PERFORM fencecache.lock_summaries();
-  SELECT id, checkpoint_position INTO history FROM fencecache.history;
-  IF state[1]::bigint IS DISTINCT FROM history.id OR state[3]::bigint > history.checkpoint_position
-     OR NOT array_remove(state[2:3]::bigint[], 0) <@ ARRAY(
-              SELECT position FROM fencecache.batch WHERE position = ANY (state[2:3]::bigint[])) THEN
-    state := ARRAY[history.id, 0, history.checkpoint_position, 0, 0];
+  SELECT id, ancestor_ids, checkpoint_position INTO history FROM fencecache.history;
+  SELECT * INTO progress FROM fencecache.cleanup_cursor WHERE history_id = ANY (history.id || history.ancestor_ids);
+  IF NOT FOUND THEN
+    progress := ROW(true, history.id, 0, history.checkpoint_position, '{0,0}'::text[]);
   END IF;
-  SELECT * INTO from_batch FROM fencecache.batch WHERE position = state[2]::bigint;
-  SELECT * INTO to_batch FROM fencecache.batch WHERE position = coalesce(state[3]::bigint, least(
+  SELECT * INTO from_batch FROM fencecache.batch WHERE position = progress.from_position;
+  SELECT * INTO to_batch FROM fencecache.batch WHERE position = coalesce(progress.to_position, least(
     history.checkpoint_position,
     (SELECT position FROM fencecache.batch WHERE position > from_batch.position
       ORDER BY position OFFSET chunk_batch_count - 1 LIMIT 1)));
   IF NOT FOUND THEN
-    SELECT false, '' INTO has_more, next_cursor;
+    has_more := false;
     RETURN;
   END IF;
-  page := fencecache.summarize_page(coalesce(from_batch.snapshot, '1:1:'), to_batch.snapshot, chunk_size,
-                                    coalesce(nullif(state[4:5], '{}'), '{0,0}'));
+  page := fencecache.summarize_page(
+    coalesce(from_batch.snapshot, '1:1:'), to_batch.snapshot, chunk_size, progress.last_write);
   IF page.row_count = chunk_size THEN
-    SELECT true, ARRAY[state[1], state[2], to_batch.position::text] || page.last_write INTO has_more, next_cursor;
-    RETURN;
+    progress := ROW(true, history.id, progress.from_position, to_batch.position, page.last_write);
+  ELSE
+    DELETE FROM fencecache.batch WHERE position >= progress.from_position AND position < to_batch.position;
+    progress := ROW(true, history.id, to_batch.position, NULL::bigint, '{0,0}'::text[]);
   END IF;
-  next_cursor := ARRAY[history.id, to_batch.position];
-  DELETE FROM fencecache.batch WHERE position >= state[2]::bigint AND position < to_batch.position;
-  has_more := to_batch.position < history.checkpoint_position;
+  INSERT INTO fencecache.cleanup_cursor AS c VALUES (progress.*) ON CONFLICT (id) DO UPDATE
+     SET (history_id, from_position, to_position, last_write) =
+         (excluded.history_id, excluded.from_position, excluded.to_position, excluded.last_write)
+   WHERE c IS DISTINCT FROM excluded;
+  has_more := progress.from_position < history.checkpoint_position;
   IF NOT has_more THEN
     -- SKIP LOCKED prevents a deadlock with a writer of several of these keys.
     DELETE FROM fencecache.key_lock WHERE key = ANY (ARRAY(

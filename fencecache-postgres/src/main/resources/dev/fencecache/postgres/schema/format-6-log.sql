@@ -17,3 +17,13 @@ UPDATE fencecache.history
    SET outbox_bytes = pg_relation_size('fencecache.outbox'),
        listing_change_bytes = pg_relation_size('fencecache.listing_change')
  WHERE true;
+
+-- At most one row, which says where truncate_log resumes. No write through from_position remains. Within a large
+-- chunk, which ends at to_position, neither does one through last_write.
+CREATE TABLE fencecache.cleanup_cursor (
+  id boolean PRIMARY KEY DEFAULT true,
+  history_id bigint NOT NULL,
+  from_position bigint NOT NULL,
+  to_position bigint,
+  last_write text[] NOT NULL
+);

@@ -12,17 +12,10 @@ RETURNS TABLE (row_id tid, transaction_id xid8, write_id bigint, key text) LANGU
     WHERE transaction_id = after_id AND write_id > after_write_id
     ORDER BY transaction_id, write_id)
   UNION ALL
-  (SELECT ctid, transaction_id, write_id, key FROM fencecache.outbox
-    WHERE transaction_id = ANY (ARRAY(
-            SELECT id FROM pg_snapshot_xip(from_snapshot) id
-             WHERE id > after_id AND pg_visible_in_snapshot(id, to_snapshot)))
-    ORDER BY transaction_id, write_id)
-  UNION ALL
-  (SELECT ctid, transaction_id, write_id, key FROM fencecache.outbox
-    WHERE transaction_id >= pg_snapshot_xmax(from_snapshot) AND transaction_id > after_id
-      AND transaction_id < pg_snapshot_xmax(to_snapshot)
-      AND pg_visible_in_snapshot(transaction_id, to_snapshot)
-    ORDER BY transaction_id, write_id)
+  SELECT written.* FROM fencecache.list_ended_ranges(from_snapshot, to_snapshot), LATERAL (
+    SELECT ctid, transaction_id, write_id, key FROM fencecache.outbox
+     WHERE transaction_id BETWEEN first_id AND last_id AND transaction_id > after_id
+     ORDER BY transaction_id, write_id) written
   LIMIT page_size
 $$;
 
@@ -147,11 +140,8 @@ BEGIN
                       head.snapshot, appended.snapshot, page_size => max_counted_write_count));
     IF write_count = max_counted_write_count THEN
       appended.position := head.position + max_page_count;
-    -- An idle database gets no batch. A newly seen open transaction gets one, so that later calls
-    -- do not scan its outbox rows again.
-    ELSIF write_count = 0 AND appended.changed_prefixes = '{}' AND appended.history_id = head.history_id
-          AND NOT EXISTS (SELECT FROM pg_snapshot_xip(appended.snapshot) open_id
-                           WHERE open_id >= pg_snapshot_xmax(head.snapshot)) THEN
+    -- An idle database gets no batch.
+    ELSIF write_count = 0 AND appended.changed_prefixes = '{}' AND appended.history_id = head.history_id THEN
       RETURN head;
     END IF;
     -- A prefix is a record in every slot, and a position's records must fit into one message.
