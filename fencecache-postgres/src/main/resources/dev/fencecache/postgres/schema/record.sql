@@ -70,7 +70,7 @@ DECLARE
   first_block bigint;
   start_id tid;
   end_id tid;
-  deleted_row_count integer;
+  row_ids tid[];
 BEGIN
   IF table_bytes <= fencecache.get_max_outbox_bytes() THEN
     RETURN;
@@ -82,11 +82,12 @@ BEGIN
                        % (table_bytes / current_setting('block_size')::integer)) / block_count * block_count;
     start_id := format('(%s,0)', first_block);
     end_id := format('(%s,0)', first_block + block_count);
-    EXECUTE format('DELETE FROM %1$s WHERE ctid = ANY (ARRAY(
-                      SELECT ctid FROM %1$s WHERE ctid >= $1 AND ctid < $2 AND transaction_id <> pg_current_xact_id()
-                         FOR UPDATE SKIP LOCKED))', table_id) USING start_id, end_id;
-    GET DIAGNOSTICS deleted_row_count = ROW_COUNT;
-    PERFORM fencecache.record_bulk_write('{""}') WHERE deleted_row_count > 0;
+    EXECUTE format('SELECT ARRAY(SELECT ctid FROM %s WHERE ctid >= $1 AND ctid < $2 AND transaction_id <> pg_current_xact_id()
+                                    FOR UPDATE SKIP LOCKED)', table_id) INTO row_ids USING start_id, end_id;
+    IF row_ids <> '{}' THEN
+      EXECUTE format('DELETE FROM %s WHERE ctid = ANY ($1)', table_id) USING row_ids;
+      PERFORM fencecache.record_bulk_write('{""}');
+    END IF;
   END IF;
 EXCEPTION WHEN serialization_failure THEN
   NULL;  -- Another writer has deleted these rows since this transaction's snapshot.
