@@ -72,9 +72,31 @@ class HostSessionTest {
     earlier.sendCommands("GET a");
     client.historyId = 2;
 
+    assertThat(openCaller().sendCommands("GET a")).startsWith("-HISTORYCHANGED");
     assertThat(openCaller().sendCommands("GET a")).isEqualTo(joinLines("$1", "1"));
     assertThat(client.requirements.getLast().minimum()).isEqualTo(new LogPosition(2, 1));
     assertThat(earlier.sendCommands("GET a")).startsWith("-HISTORYCHANGED");
+  }
+
+  @Test
+  void reportsLossOnNewConnectionWhoseFirstCommandWasCommit() {
+    openCaller().sendCommands("SET a 1");
+    client.historyId = 2;
+    Caller later = openCaller();
+    later.sendCommands("SET b 2");
+
+    assertThat(later.sendCommands("GET a")).startsWith("-HISTORYCHANGED");
+    assertThat(later.sendCommands("GET a")).isEqualTo(joinLines("$1", "1"));
+  }
+
+  @Test
+  void reportsNoLossOnNewConnectionAfterOpenOneHas() {
+    Caller earlier = openCaller();
+    earlier.sendCommands("SET a 1");
+    client.historyId = 2;
+
+    assertThat(earlier.sendCommands("GET a")).startsWith("-HISTORYCHANGED");
+    assertThat(openCaller().sendCommands("GET a")).isEqualTo(joinLines("$1", "1"));
   }
 
   private Caller openCaller() {

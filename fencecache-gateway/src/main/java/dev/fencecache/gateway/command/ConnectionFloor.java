@@ -68,6 +68,7 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
       return null;
     }
     lossUnreported = false;
+    sessionPosition.markLossesReported(sessionLossCount);
     return new HistoryChangedException(
         "the database started history_id="
             + historyId
@@ -114,7 +115,7 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
     highestReply = new LogPosition(observedHistoryId, position);
     sessionPosition.observeReply(highestReply);
     if (historyId == LogPosition.NO_HISTORY) {
-      sessionLossCount = sessionPosition.getLossCount();
+      sessionLossCount = sessionPosition.getReportedLossCount();
       historyId = observedHistoryId;
     }
     if (observedHistoryId == historyId) {
@@ -162,9 +163,13 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
 
   private ReadRequirement adoptProbe(LogPosition probe) {
     mayShareProbe = false;
-    boolean positionLost = hasLostPosition();
+    if (historyId == LogPosition.NO_HISTORY) {
+      sessionLossCount = sessionPosition.getReportedLossCount();
+    }
+    long lossCount = sessionPosition.getLossCount();
+    boolean positionLost = lossCount != sessionLossCount || hasLostPosition();
     lossUnreported |= positionLost;
-    sessionLossCount = sessionPosition.getLossCount();
+    sessionLossCount = lossCount;
     highestPosition = Math.max(positionLost ? 0 : highestPosition, probe.position());
     historyId = probe.historyId();
     var opened =

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The highest position that any connection of the session has observed, and the number of histories
  * that have lost it. The connections of a pool have one caller, so each of them reports such a
- * loss. Thread-safe.
+ * loss. So does a new connection until one has, because callers can connect for each request.
+ * Thread-safe.
  */
 public final class SessionPosition {
   private record State(Lineage lineage, long highestPosition, long lossCount) {}
@@ -19,6 +21,7 @@ public final class SessionPosition {
   private final Supplier<Lineage> lineageSource;
   private final boolean hostSession;
   private final AtomicReference<State> state;
+  private final AtomicLong reportedLossCount = new AtomicLong();
   private volatile @Nullable LogPosition sharedProbe;
 
   /**
@@ -63,6 +66,15 @@ public final class SessionPosition {
 
   long getLossCount() {
     return adoptLineage().lossCount();
+  }
+
+  /** Returns how many of the losses some connection has reported to its caller. */
+  long getReportedLossCount() {
+    return reportedLossCount.get();
+  }
+
+  void markLossesReported(long lossCount) {
+    reportedLossCount.accumulateAndGet(lossCount, Math::max);
   }
 
   /** Returns an opening probe of the current history that a new connection may use, or null. */
