@@ -3,6 +3,7 @@
 import grp
 import http.client
 import os
+import shutil
 import signal
 import socket
 import stat
@@ -148,6 +149,51 @@ def test_successor_does_not_serve_beside_paused_predecessor(gateways: Gateways) 
     paused.send_signal(signal.SIGCONT)
     put_value(worker, "product:1", "after the pause")
     assert gateways.connect_worker("a").get("product:1") == b"after the pause"
+
+
+def test_successor_waits_for_port_that_outlasts_the_lock(gateways: Gateways) -> None:
+    running = gateways.start_serving("a")
+    # The kernel releases a killed process's lock before it has closed all of its sockets.
+    with socket.create_server(("127.0.0.1", find_free_port())) as predecessor_port:
+        successor = gateways.start_process("a", f"--admin-port={predecessor_port.getsockname()[1]}")
+        wait_for_log(successor, "Ready to take over")
+        running.kill()
+        wait_for_log(successor, "Waiting for address=")
+
+    wait_for_log(successor, "is serving")
+    assert gateways.connect_worker("a").get("product:1") is None
+
+
+def test_successor_does_not_serve_beside_predecessor_whose_lock_file_was_deleted(gateways: Gateways) -> None:
+    gateways.start_serving("a")
+    (gateways.directory / "a/gateway.lock").unlink()
+
+    successor = gateways.start_process("a")
+
+    assert "although its gateway.lock is gone" in successor.communicate(timeout=TIMEOUT_S)[1]
+    assert successor.returncode == 1
+    assert gateways.connect_worker("a").get("product:1") is None
+
+
+def test_stopping_gateway_deletes_only_its_own_sockets(gateways: Gateways) -> None:
+    orphaned = gateways.start_serving("a")
+    shutil.rmtree(gateways.directory / "a")
+    gateways.start_serving("a")
+
+    orphaned.terminate()
+
+    assert orphaned.wait(TIMEOUT_S) == 0
+    assert gateways.connect_worker("a").get("product:1") is None
+
+
+def test_port_accepts_both_values_of_a_rotating_credential(gateways: Gateways) -> None:
+    resp_port = find_free_port()
+    gateways.cluster.run_command("credential", "add", "commit")
+    gateways.start_serving("a", f"--resp-port={resp_port}")
+
+    for name in ["commit.credential", "commit.credential.next"]:
+        password = (gateways.cluster.directory / "secrets" / name).read_text().strip()
+        assert redis.Redis(host="127.0.0.1", port=resp_port, password=password).get("product:1") is None
 
 
 def test_failed_start_names_its_cause_and_changes_nothing(gateways: Gateways) -> None:

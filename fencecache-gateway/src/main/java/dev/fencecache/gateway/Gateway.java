@@ -86,6 +86,11 @@ public final class Gateway {
     totals.drain(listener);
   }
 
+  /** See {@link ConnectionTotals#setLastReplyListener}. */
+  public void setLastReplyListener(Runnable listener) {
+    totals.setLastReplyListener(listener);
+  }
+
   private ConnectionRegistry addLoop(NettyRuntime loop, ClusterClient client) {
     ConnectionRegistry added = totals.createRegistry(client, loop.getEventLoop());
     scheduleRepeating(

@@ -17,6 +17,7 @@ import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
@@ -134,6 +135,21 @@ class GatewaySocketTest {
       IOException error = catchIOException(() -> caller.getInputStream().transferTo(received));
       assertThat(error instanceof SocketTimeoutException).isFalse();
       assertThat(received.toString(UTF_8)).isEmpty();
+    }
+  }
+
+  @Test
+  void reportsLastReplyWhileIdleConnectionIsStillOpen() throws Exception {
+    try (Socket caller = sendText(respAddress, "PING\r\n")) {
+      assertThat(caller.getInputStream().read()).isPositive();
+      var drained = new AtomicBoolean();
+      var wasDrainedAtLastReply = new CompletableFuture<Boolean>();
+      gateway.setLastReplyListener(
+          () -> runtime.execute(() -> wasDrainedAtLastReply.complete(drained.get())));
+
+      runtime.execute(() -> gateway.drain(() -> drained.set(true)));
+
+      assertThat(wasDrainedAtLastReply.get(30, TimeUnit.SECONDS)).isFalse();
     }
   }
 

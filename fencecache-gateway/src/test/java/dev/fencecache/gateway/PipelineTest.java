@@ -312,12 +312,15 @@ class PipelineTest {
 
   @Test
   void answersAcceptedCommitBeforeDrainCompletes() {
+    var hasReplied = new AtomicBoolean();
     var drained = new AtomicBoolean();
     client.paused = true;
     caller.sendCommands("DB.PUT a 2");
+    gateway.registry.getTotals().setLastReplyListener(() -> hasReplied.set(true));
     gateway.registry.getTotals().drain(() -> drained.set(true));
     caller.sendCommands("DB.PUT a 3");
     assertThat(drained).isFalse();
+    assertThat(hasReplied).isFalse();
 
     client.resume();
 

@@ -18,11 +18,13 @@ public final class ConnectionTotals {
   private final Metrics metrics;
   private final List<ConnectionRegistry> registries = new CopyOnWriteArrayList<>();
   private final AtomicInteger connectionCount = new AtomicInteger();
+  private final AtomicInteger replyingCount = new AtomicInteger();
   private final AtomicLong bufferedBytes = new AtomicLong();
   private final Counter requestCounter;
   private final Counter acceptedCounter;
   private volatile int activeLoopCount = 1;
   private volatile @Nullable Runnable drainListener;
+  private volatile Runnable lastReplyListener = () -> {};
 
   public ConnectionTotals(ConnectionLimits limits, Metrics metrics) {
     this.limits = limits;
@@ -74,6 +76,14 @@ public final class ConnectionTotals {
     completeDrainIfEmpty();
   }
 
+  /**
+   * Registers a listener that {@link #drain} runs like its own, but once no connection can send a
+   * further reply. Connections stay open beyond that, until their callers close them.
+   */
+  public void setLastReplyListener(Runnable listener) {
+    lastReplyListener = listener;
+  }
+
   List<ConnectionRegistry> getRegistries() {
     return registries;
   }
@@ -89,6 +99,13 @@ public final class ConnectionTotals {
   void addConnection() {
     acceptedCounter.increment();
     connectionCount.incrementAndGet();
+    replyingCount.incrementAndGet();
+  }
+
+  /** Each connection calls this once, at the latest before {@link #removeConnection}. */
+  void endReplies() {
+    replyingCount.decrementAndGet();
+    completeDrainIfEmpty();
   }
 
   void removeConnection() {
@@ -126,6 +143,9 @@ public final class ConnectionTotals {
 
   private void completeDrainIfEmpty() {
     Runnable listener = drainListener;
+    if (listener != null && replyingCount.get() == 0) {
+      lastReplyListener.run();
+    }
     if (listener != null && connectionCount.get() == 0) {
       listener.run();
     }

@@ -63,6 +63,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   private boolean yielded;
   private boolean serving;
   private boolean awaitingDrain;
+  private boolean repliesEnded;
   private long reportedBytes;
   private long reportedReplyCount;
   private long stallStartNanos;
@@ -420,6 +421,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
 
   private void shutDownOutput() {
     TlsRecordCodec.closeOutbound(channel.pipeline());
+    endReplies();
     if (!inputEnded && channel instanceof DuplexChannel socket) {
       socket.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
       socket.shutdownOutput();
@@ -447,6 +449,14 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
     releaseInput();
     writeBufferedOutput();
     registry.removeConnection(this);
+    endReplies();
     registry.getTotals().removeConnection();
+  }
+
+  private void endReplies() {
+    if (!repliesEnded) {
+      repliesEnded = true;
+      registry.getTotals().endReplies();
+    }
   }
 }

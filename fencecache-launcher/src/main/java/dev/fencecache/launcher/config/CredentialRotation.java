@@ -16,6 +16,9 @@ public record CredentialRotation(Secrets secrets, String name) {
   /** The credentials' names. */
   public static final List<String> NAMES = List.of("read", "commit", "monitoring", "admin", "node");
 
+  private static final String NEXT_SUFFIX = ".next";
+  private static final String PREVIOUS_SUFFIX = ".previous";
+
   public CredentialRotation {
     if (!NAMES.contains(name)) {
       throw new IllegalArgumentException("credential=" + name + " must be one of " + NAMES);
@@ -24,9 +27,18 @@ public record CredentialRotation(Secrets secrets, String name) {
 
   /** Returns the digests that a starting node accepts, the current one first. */
   public List<CredentialDigest> readAcceptedDigests() {
+    return readAcceptedDigests(resolveFile(getCurrentName()));
+  }
+
+  /** The same for a credential's current {@code file}, whatever its name is. */
+  public static List<CredentialDigest> readAcceptedDigests(Path file) {
+    var directory = new Secrets(file.toAbsolutePath().resolveSibling(""));
+    String fileName = String.valueOf(file.getFileName());
     return Stream.concat(
-            Stream.of(getCurrentName()), listExtraNames().stream().filter(secrets::hasSecret))
-        .map(secrets::readDigest)
+            Stream.of(fileName),
+            Stream.of(fileName + NEXT_SUFFIX, fileName + PREVIOUS_SUFFIX)
+                .filter(directory::hasSecret))
+        .map(directory::readDigest)
         .toList();
   }
 
@@ -96,11 +108,11 @@ public record CredentialRotation(Secrets secrets, String name) {
   }
 
   private String getNextName() {
-    return getCurrentName() + ".next";
+    return getCurrentName() + NEXT_SUFFIX;
   }
 
   private String getPreviousName() {
-    return getCurrentName() + ".previous";
+    return getCurrentName() + PREVIOUS_SUFFIX;
   }
 
   private Path resolveFile(String fileName) {

@@ -12,8 +12,10 @@ import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.gateway.EngineClient;
 import dev.fencecache.gateway.Gateway;
 import dev.fencecache.gateway.Listener;
+import dev.fencecache.launcher.config.CredentialRotation;
 import dev.fencecache.launcher.config.HostGatewayConfig;
 import dev.fencecache.launcher.config.Secrets;
+import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.server.admin.AdminAuthorizer;
 import dev.fencecache.server.admin.AdminServer;
 import dev.fencecache.server.admin.NodeState;
@@ -23,10 +25,15 @@ import dev.fencecache.transport.TlsContexts;
 import dev.fencecache.transport.TransportSettings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +50,7 @@ public final class HostGateway implements AutoCloseable {
 
   private final long startNanos = System.nanoTime();
   private final HostGatewayConfig config;
-  private final String credential;
+  private final List<CredentialDigest> acceptedDigests;
   private final @Nullable TlsContexts serverTls;
   private final @Nullable AdminAuthorizer adminAuthorizer;
   private final @Nullable SocketDirectory sockets;
@@ -56,10 +63,14 @@ public final class HostGateway implements AutoCloseable {
   /** Reads the files that {@code config} names, and connects to nothing yet. */
   public HostGateway(HostGatewayConfig config, String clientId) throws IOException {
     this.config = config;
-    credential =
+    String credential =
         config.credentialFile() == null
             ? AccessPolicy.ANONYMOUS
             : readCredential(config.credentialFile());
+    acceptedDigests =
+        config.credentialFile() == null
+            ? List.of(CredentialDigest.computeDigest(credential))
+            : CredentialRotation.readAcceptedDigests(config.credentialFile());
     HostGatewayConfig.TcpPorts ports = config.ports();
     // A listener verifies no peer, so its own certificate can stand in for the authority.
     serverTls =
@@ -95,8 +106,8 @@ public final class HostGateway implements AutoCloseable {
             .nearCacheBytes(config.gateway().nearCacheMemory().byteCount())
             .connectTimeout(timeout)
             .build();
-    if (sockets != null) {
-      sockets.acquireLock(timeout);
+    if (sockets != null && sockets.acquireLock(timeout)) {
+      waitForFreePorts(timeout);
     }
     startListeners(connected);
   }
@@ -106,17 +117,57 @@ public final class HostGateway implements AutoCloseable {
   public synchronized void close() throws IOException {
     state = NodeState.DRAINING;
     if (gateway != null) {
-      NodeEnvironment.waitUntilDrained(runtime, gateway::drain);
+      var lastReply = new CompletableFuture<Boolean>();
+      gateway.setLastReplyListener(() -> lastReply.complete(true));
+      CompletableFuture<Boolean> drained = NodeEnvironment.startDrain(runtime, gateway::drain);
+      // An idle caller keeps its connection open, which must not delay the successor.
+      if (lastReply.applyToEither(drained, hasReplied -> hasReplied).join()) {
+        releaseAddresses();
+      }
+      drained.join();
     }
     if (client != null) {
       client.close();
     }
     runtime.close();
+    releaseAddresses();
+  }
+
+  private void releaseAddresses() throws IOException {
     if (adminServer != null) {
       adminServer.close();
+      adminServer = null;
     }
     if (sockets != null) {
       sockets.close();
+    }
+  }
+
+  /** The kernel releases a killed predecessor's lock before it has closed all of its sockets. */
+  private void waitForFreePorts(Duration timeout) {
+    HostGatewayConfig.TcpPorts ports = config.ports();
+    var addresses = new ArrayList<InetSocketAddress>();
+    Stream.of(ports.respPort(), ports.httpPort())
+        .filter(Objects::nonNull)
+        .forEach(port -> addresses.add(new InetSocketAddress(ports.host(), port)));
+    if (config.admin() != null) {
+      addresses.add(new InetSocketAddress(config.admin().host(), config.admin().port()));
+    }
+    for (InetSocketAddress address : addresses) {
+      if (!canBind(address)) {
+        LOGGER.info("Waiting for address={} to be free", address);
+        // After the timeout, the listener's own error names the cause.
+        var _ = Polling.waitUntil(timeout, () -> canBind(address));
+      }
+    }
+  }
+
+  private static boolean canBind(InetSocketAddress address) {
+    try (var socket = new ServerSocket()) {
+      socket.bind(address);
+      return true;
+    } catch (IOException e) {
+      return false;
     }
   }
 
@@ -141,7 +192,7 @@ public final class HostGateway implements AutoCloseable {
     gateway = created;
     // The cluster decides whether the credential may commit.
     AccessPolicy tcpPolicy =
-        AccessPolicy.NONE.withGrant(credential, Permission.READ, Permission.COMMIT);
+        AccessPolicy.NONE.withGrants(acceptedDigests, Permission.READ, Permission.COMMIT);
     AccessPolicy socketPolicy =
         tcpPolicy.withGrant(AccessPolicy.ANONYMOUS, Permission.READ, Permission.COMMIT);
     for (Listener.Protocol protocol : Listener.Protocol.values()) {
@@ -178,13 +229,13 @@ public final class HostGateway implements AutoCloseable {
   }
 
   private static AdminAuthorizer createAuthorizer(HostGatewayConfig.AdminPort admin) {
-    String monitoringCredential =
+    List<CredentialDigest> monitoringDigests =
         admin.credentialFile() == null
-            ? UUID.randomUUID().toString()
-            : readCredential(admin.credentialFile());
+            ? List.of(CredentialDigest.computeDigest(UUID.randomUUID().toString()))
+            : CredentialRotation.readAcceptedDigests(admin.credentialFile());
     return new AdminAuthorizer(
         admin.credentialFile() != null || !HostGatewayConfig.isLoopback(admin.host()),
-        List.of(CredentialDigest.computeDigest(monitoringCredential)),
+        monitoringDigests,
         List.of());
   }
 

@@ -34,12 +34,13 @@ record NodeEnvironment(
    * Starts {@code drain} on the event loop, and waits a bounded time for its completion callback.
    */
   void waitUntilDrained(Consumer<Runnable> drain) {
-    waitUntilDrained(runtime, drain);
+    startDrain(runtime, drain).join();
   }
 
-  static void waitUntilDrained(NettyRuntime runtime, Consumer<Runnable> drain) {
+  /** Yields whether {@code drain} has run its listener within the timeout. */
+  static CompletableFuture<Boolean> startDrain(NettyRuntime runtime, Consumer<Runnable> drain) {
     var drained = new CompletableFuture<Boolean>();
     runtime.execute(() -> drain.accept(() -> drained.complete(true)));
-    drained.completeOnTimeout(false, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+    return drained.completeOnTimeout(false, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
   }
 }

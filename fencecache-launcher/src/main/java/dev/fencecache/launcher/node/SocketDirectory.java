@@ -10,7 +10,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.SocketAddress;
 import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -21,9 +25,9 @@ import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipalNotFoundException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +36,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The directory of a host gateway's Unix sockets, with a lock that one process holds until it can
- * send no further reply. The holder owns the socket files, so it replaces those of a killed
- * predecessor without testing them.
+ * send no further reply. The holder replaces the sockets of a killed predecessor.
  */
 final class SocketDirectory implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SocketDirectory.class);
@@ -48,7 +51,7 @@ final class SocketDirectory implements AutoCloseable {
   private final Path directory;
   private final @Nullable GroupPrincipal group;
   private final FileChannel lockFile;
-  private final List<Path> socketFiles = new ArrayList<>();
+  private final Map<Path, Object> fileKeys = new HashMap<>();
 
   /** Creates the directory if it is absent, and checks {@code config}. */
   SocketDirectory(HostGatewayConfig.UnixSockets config) throws IOException {
@@ -71,9 +74,13 @@ final class SocketDirectory implements AutoCloseable {
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
   }
 
-  /** Waits until no other gateway uses the directory, or throws {@link IOException}. */
-  void acquireLock(Duration timeout) throws IOException {
-    if (!tryLock()) {
+  /**
+   * Waits until no other gateway uses the directory, or throws {@link IOException}. Returns whether
+   * one held the lock.
+   */
+  boolean acquireLock(Duration timeout) throws IOException {
+    boolean hasPredecessor = !tryLock();
+    if (hasPredecessor) {
       LOGGER.info(
           "Ready to take over; waiting for the gateway of socket_dir={} to stop", directory);
       if (!Polling.waitUntil(timeout, this::tryLock)) {
@@ -81,6 +88,27 @@ final class SocketDirectory implements AutoCloseable {
             "another gateway uses --socket-dir=%s, and did not stop within --start-timeout=%d"
                 .formatted(directory, timeout.toSeconds()));
       }
+    }
+    if (hasLiveSocket(timeout)) {
+      throw new IOException(
+          "another gateway serves --socket-dir=%s, although its gateway.lock is gone; stop it before you start this one"
+              .formatted(directory));
+    }
+    return hasPredecessor;
+  }
+
+  /** A killed process's socket can still accept a connection, but then resets it. */
+  private boolean hasLiveSocket(Duration timeout) {
+    try (var channel =
+        SocketChannel.open(UnixDomainSocketAddress.of(getSocketFile(Listener.Protocol.RESP)))) {
+      channel.write(UTF_8.encode("*1\r\n$4\r\nPING\r\n"));
+      try (var selector = Selector.open()) {
+        channel.configureBlocking(false).register(selector, SelectionKey.OP_READ);
+        selector.select(timeout.toMillis());
+      }
+      return channel.read(ByteBuffer.allocate(1)) >= 0;
+    } catch (IOException e) {
+      return false;
     }
   }
 
@@ -102,8 +130,8 @@ final class SocketDirectory implements AutoCloseable {
         Files.getFileAttributeView(privateFile, PosixFileAttributeView.class).setGroup(group);
       }
       Files.setAttribute(privateFile, "unix:mode", Integer.parseInt(config.mode(), 8));
-      socketFiles.add(
-          Files.move(privateFile, getSocketFile(protocol), StandardCopyOption.ATOMIC_MOVE));
+      fileKeys.put(getSocketFile(protocol), readFileKey(privateFile));
+      Files.move(privateFile, getSocketFile(protocol), StandardCopyOption.ATOMIC_MOVE);
     } finally {
       FileOperations.deleteRecursively(privateDirectory);
     }
@@ -113,10 +141,18 @@ final class SocketDirectory implements AutoCloseable {
   @Override
   public void close() throws IOException {
     try (lockFile) {
-      for (Path file : socketFiles) {
-        Files.deleteIfExists(file);
+      for (Map.Entry<Path, Object> bound : fileKeys.entrySet()) {
+        if (Files.exists(bound.getKey()) && readFileKey(bound.getKey()).equals(bound.getValue())) {
+          Files.deleteIfExists(bound.getKey());
+        }
       }
+      fileKeys.clear();
     }
+  }
+
+  /** The time tells a file from a later one that reuses its inode. */
+  private static Object readFileKey(Path file) throws IOException {
+    return Files.readAttributes(file, "fileKey,lastModifiedTime");
   }
 
   private Path getSocketFile(Listener.Protocol protocol) {
