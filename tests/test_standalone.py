@@ -45,6 +45,9 @@ def test_one_process_serves_reads_and_commits_across_a_restart(cluster: Cluster,
     with run_standalone(cluster) as process:
         assert cluster.connect_gateway().get("item:2") == b'{"id":2,"title":"Desk"}'
         assert "is running" in cluster.run_command("standalone", check=False).stderr
+        for command in (["stop", "gateway-1"], ["member", "remove", "gateway-1"]):
+            result = cluster.run_command(*command, check=False)
+            assert result.returncode == 1 and "one `standalone` process" in result.stderr
         assert "options differ" in cluster.run_command("standalone", "--cache-memory=1GiB", check=False).stderr
         cluster.run_command("down")
         assert process.wait(60) == 0

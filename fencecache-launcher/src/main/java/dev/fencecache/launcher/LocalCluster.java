@@ -7,6 +7,7 @@ import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.FileOperations;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.Topology;
+import dev.fencecache.launcher.node.StandaloneMain;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.server.admin.NodeState;
 import dev.fencecache.server.admin.NodeStatus;
@@ -193,6 +194,9 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Stops the node gracefully with SIGTERM and waits for its exit. */
   public void stopNode(String nodeId) {
+    if (findProcess(nodeId).isEmpty()) {
+      checkNotStandalone(directory);
+    }
     getProcess(nodeId).stop();
   }
 
@@ -219,6 +223,17 @@ public final class LocalCluster implements AutoCloseable {
 
   public static boolean hasRunningNodes(ClusterDirectory directory) {
     return RunningNode.listAll().stream().anyMatch(node -> node.belongsTo(directory));
+  }
+
+  /** Throws {@link IllegalStateException} if one process runs all of the directory's nodes. */
+  public static void checkNotStandalone(ClusterDirectory directory) {
+    if (RunningNode.listAll().stream()
+        .anyMatch(
+            node -> node.nodeId().equals(StandaloneMain.PROCESS_ID) && node.belongsTo(directory))) {
+      throw new IllegalStateException(
+          "the cluster in data_directory=%s runs in one `standalone` process, whose nodes cannot be changed singly; stop it with `fencecache down`, and start them with `fencecache up`"
+              .formatted(directory.root()));
+    }
   }
 
   /** Returns whether nodes still run whose configuration file in the directory was deleted. */

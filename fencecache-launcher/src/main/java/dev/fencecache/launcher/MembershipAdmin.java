@@ -12,7 +12,6 @@ import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.cluster.SharedSettings;
 import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.runtime.Permission;
-import dev.fencecache.core.signing.Signer;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
@@ -117,7 +116,7 @@ public final class MembershipAdmin {
             new MembershipRow(
                 config.toMembership().withVersion(version),
                 policy,
-                computeClusterHash(deployment.secrets()),
+                deployment.secrets().computeClusterHash(),
                 config.clusterId());
         client.commit(
             Transaction.builder()
@@ -222,7 +221,7 @@ public final class MembershipAdmin {
       ClusterConfig config, MembershipRow row, Secrets secrets) {
     boolean isRestored =
         row.membership().members().isEmpty()
-            || (row.isForeign(computeClusterHash(secrets))
+            || (row.isForeign(secrets.computeClusterHash())
                 && row.membership().version() <= config.publishedVersion());
     if (!isRestored || config.toReadPolicy().includes(row.readPolicy())) {
       return config;
@@ -235,19 +234,12 @@ public final class MembershipAdmin {
   /** Returns whether {@code row} is another cluster's, and the primary uses the file's settings. */
   private static boolean isUnusedForeignRow(
       Deployment deployment, ClusterConfig config, MembershipRow row) {
-    if (!row.isForeign(computeClusterHash(deployment.secrets()))) {
+    if (!row.isForeign(deployment.secrets().computeClusterHash())) {
       return false;
     }
     SharedSettings primary =
         MembershipCheck.awaitPrimarySettings(deployment, config, /* minVersion= */ 0);
     return primary.membership().withVersion(0).equals(deployment.config().toMembership())
         && config.toReadPolicy().includes(row.readPolicy());
-  }
-
-  /** A publication needs only the admin credential. */
-  private static long computeClusterHash(Secrets secrets) {
-    return secrets.hasSigningSecret()
-        ? new Signer(secrets.readSigningSecret()).computeClusterHash()
-        : MembershipRow.ANY_CLUSTER;
   }
 }

@@ -2,7 +2,7 @@ package dev.fencecache.postgres;
 
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Write;
-import dev.fencecache.postgres.jdbc.JdbcUrl;
+import dev.fencecache.postgres.failover.CommitGuard;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.CachedTable;
@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies any number of writes in one PostgreSQL transaction, at the database's default isolation
- * level. The triggers record them as they do the application's SQL. Not thread-safe.
+ * level. The triggers record them as they do the application's SQL. A {@link CommitGuard} decides
+ * whether the transaction starts and is acknowledged. Not thread-safe.
  */
 public final class BulkWriter implements AutoCloseable {
   private static final Duration SOCKET_TIMEOUT = Duration.ofMinutes(1);
@@ -70,15 +71,17 @@ public final class BulkWriter implements AutoCloseable {
     }
   }
 
+  private final CommitGuard guard;
   private final Connection connection;
   private final TableCatalog catalog;
   private final Duration retryTimeout;
   private final Map<String, Map<String, Column>> columnsByPrefix = new HashMap<>();
 
   /** Connects. Writes that meet a lock are repeated for up to {@code retryTimeout}. */
-  public BulkWriter(JdbcUrl primaryUrl, Duration retryTimeout) throws SQLException {
+  public BulkWriter(CommitGuard guard, Duration retryTimeout) throws SQLException {
+    this.guard = guard;
     this.retryTimeout = retryTimeout;
-    connection = primaryUrl.openConnection(SOCKET_TIMEOUT);
+    connection = guard.getInstance().url().openConnection(SOCKET_TIMEOUT);
     try {
       catalog = TableCatalog.load(connection);
       catalog.requireCurrentFormat();
@@ -111,7 +114,7 @@ public final class BulkWriter implements AutoCloseable {
    * them, adds none and returns why.
    */
   public @Nullable Refusal addWrites(List<Write> writes) throws SQLException {
-    connection.setAutoCommit(false);
+    beginTransaction();
     var addresses = new ArrayList<TableCatalog.RowAddress>();
     for (Write write : writes) {
       TableCatalog.RowAddress address = catalog.resolveKey(write.key());
@@ -144,7 +147,7 @@ public final class BulkWriter implements AutoCloseable {
    * Commits the added writes. Any exception but {@link UnknownOutcomeException} means it did not.
    */
   public void commit() throws SQLException {
-    connection.setAutoCommit(false);
+    beginTransaction();
     // The writes to a table that has been uninstalled meanwhile were skipped.
     if (!queryCatalog(PREPARE_COMMIT_SQL, catalog.definitionId())
         .getFirst()
@@ -158,10 +161,22 @@ public final class BulkWriter implements AutoCloseable {
           ? new UnknownOutcomeException(e)
           : e;
     }
+    try {
+      connection.setAutoCommit(true);
+      guard.confirmCommit(connection);
+    } catch (SQLException e) {
+      throw new UnknownOutcomeException(
+          new SQLException(
+              "the commit ran, but a failover can lose it: " + Sql.describeFailure(e), e));
+    }
   }
 
   public void rollBack() throws SQLException {
-    connection.rollback();
+    // The guard can fail before the transaction begins.
+    if (!connection.getAutoCommit()) {
+      connection.rollback();
+      connection.setAutoCommit(true);
+    }
   }
 
   /**
@@ -176,6 +191,13 @@ public final class BulkWriter implements AutoCloseable {
   @Override
   public void close() throws SQLException {
     connection.close();
+  }
+
+  private void beginTransaction() throws SQLException {
+    if (connection.getAutoCommit()) {
+      guard.checkNewCommit(connection);
+      connection.setAutoCommit(false);
+    }
   }
 
   /** Returns the error if the writes are invalid, and throws any other. */

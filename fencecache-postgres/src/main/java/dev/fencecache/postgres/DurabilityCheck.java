@@ -22,7 +22,9 @@ final class DurabilityCheck {
                  current_setting('synchronous_commit') AS commit_level,
                  ARRAY(SELECT a.application_name FROM pg_stat_get_wal_senders() s, pg_stat_get_activity(s.pid) a
                         WHERE a.datid IS NOT NULL OR (s.flush_lsn IS NOT NULL AND s.replay_lsn IS NULL)
-                 ) AS other_names
+                 ) AS other_names,
+                 ARRAY(SELECT a.application_name FROM pg_stat_get_wal_senders() s, pg_stat_get_activity(s.pid) a
+                        WHERE a.datid IS NULL AND s.replay_lsn > pg_current_wal_flush_lsn()) AS diverged_names
           """);
 
   private DurabilityCheck() {}
@@ -39,6 +41,13 @@ final class DurabilityCheck {
       @Nullable AsynchronousStandbys asynchronousStandbys)
       throws SQLException {
     Row row = Sql.queryRow(primary, QUERY);
+    List<String> divergedNames = row.getStrings("diverged_names");
+    if (!divergedNames.isEmpty()) {
+      return new Finding(
+          Severity.ERROR,
+          "standbys=%s have replayed WAL that the primary lacks, as after its restore; rebuild them"
+              .formatted(divergedNames));
+    }
     String standbyNames = row.getString("standby_names");
     if (standbyNames.isBlank()) {
       return checkAsynchronousReplication(promotableCount, asynchronousStandbys);

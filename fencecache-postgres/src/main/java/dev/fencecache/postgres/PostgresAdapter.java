@@ -1,6 +1,7 @@
 package dev.fencecache.postgres;
 
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.database.Database;
 import dev.fencecache.core.runtime.ClockReading;
 import dev.fencecache.core.runtime.NodeContext;
@@ -17,6 +18,7 @@ public final class PostgresAdapter implements AutoCloseable {
 
   private final NodeContext context;
   private final ClockReading createdAt;
+  private final ConfigurationCheck configurationCheck;
   private final InstanceMonitor monitor;
   private final ManagedDatabase database;
 
@@ -29,8 +31,11 @@ public final class PostgresAdapter implements AutoCloseable {
       NodeContext context, PostgresSettings settings, Function<String, Member> originsByNodeId) {
     this.context = context;
     createdAt = ClockReading.of(context.getClock());
-    monitor = new InstanceMonitor(context, settings.instances());
+    configurationCheck = settings.configurationCheck();
     var reporter = new ProblemReporter(context);
+    monitor =
+        new InstanceMonitor(
+            context, settings.instances(), configurationCheck::loadLaterReplicas, reporter);
     String nodeId = context.getNodeId();
     database =
         settings.instances().stream().anyMatch(instance -> instance.nodeId().equals(nodeId))
@@ -41,6 +46,11 @@ public final class PostgresAdapter implements AutoCloseable {
   public void start() {
     monitor.start();
     database.start();
+  }
+
+  /** Handles a member list that the origin has adopted. */
+  public void updateMembership(Membership membership) {
+    configurationCheck.findLaterReplicas(membership).ifPresent(monitor::adoptReplicas);
   }
 
   public Database getDatabase() {

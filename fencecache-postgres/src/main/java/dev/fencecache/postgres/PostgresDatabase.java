@@ -86,6 +86,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private final FailoverMachine machine;
   private final DecisionQueue decisions;
   private final ReplicationTracker replication;
+  private final ReplicationBarrier barrier = new ReplicationBarrier();
   private final SqlExecutor executor;
   private final CatalogCache catalogCache = new CatalogCache();
   private final Sequencer sequencer;
@@ -408,7 +409,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
 
   private void startBarrier(PrimaryStatus round) {
     executor.submitTask(
-        connection -> ReplicationBarrier.awaitReplication(connection, round),
+        connection -> barrier.awaitReplication(connection, round),
         replication::onBarrierOutcome,
         exception -> replication.onBarrierFailure(Sql.describeFailure(exception)));
   }
@@ -449,7 +450,11 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
       executor.verifyDatabaseNames(connection);
       // The first instance is that of the primary group, which cannot be removed.
       if (!instance.kind().isReader() && !instance.equals(settings.instances().getFirst())) {
-        settings.configurationCheck().requireMember(connection, instance.nodeId());
+        // The event loop adopts the list before it gets the status.
+        settings
+            .configurationCheck()
+            .loadLaterReplicas(connection)
+            .ifPresent(replicas -> context.execute(() -> monitor.adoptReplicas(replicas)));
       }
     }
     return status;

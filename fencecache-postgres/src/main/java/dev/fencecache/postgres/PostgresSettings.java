@@ -2,6 +2,7 @@ package dev.fencecache.postgres;
 
 import dev.fencecache.postgres.failover.AsynchronousStandbys;
 import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.failover.PrimaryLocator;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,12 @@ public record PostgresSettings(
   public PostgresSettings withAsynchronousStandbys(@Nullable AsynchronousStandbys choice) {
     return new PostgresSettings(
         instances, readsPerSecond, cleanupInterval, requestRetention, configurationCheck, choice);
+  }
+
+  /** Returns what applies these settings in a command. */
+  public PrimaryLocator createLocator() {
+    return new PrimaryLocator(
+        instances, asynchronousStandbys, configurationCheck::loadLaterReplicas);
   }
 
   Instance getInstance(String nodeId) {

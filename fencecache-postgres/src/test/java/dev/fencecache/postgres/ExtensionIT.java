@@ -125,7 +125,9 @@ class ExtensionIT extends ViewFixture {
     assertThat(DeploymentCheck.checkDeployment(url, List.of(), List.of()).toString())
         .contains("is recorded")
         .doesNotContain("ERROR");
-    try (var writer = new BulkWriter(url, Duration.ofSeconds(30))) {
+    try (var writer =
+        new BulkWriter(
+            createGuard(List.of(createInstance(PRIMARY_ID, server))), Duration.ofSeconds(30))) {
       assertThat(writer.findColumns(Key.of("product:1"))).containsKey("note");
       assertThat(writer.addWrites(List.of(createWrite("product:2", "{}")))).isNull();
       assertThat(writer.addWrites(List.of(createWrite("product:2", "{\"seller_id\":9}"))))

@@ -2,7 +2,9 @@ package dev.fencecache.postgres;
 
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.failover.AsynchronousStandbys;
+import dev.fencecache.postgres.failover.CommitGuard;
 import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.failover.PrimaryLocator;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.local.LocalServer;
@@ -95,6 +97,13 @@ abstract class PostgresFixture {
 
   static Instance createInstance(String nodeId, LocalServer target) {
     return new Instance(nodeId, new JdbcUrl(target.getUrl()), true);
+  }
+
+  /** Returns the guard of a command with the default settings. */
+  static CommitGuard createGuard(List<Instance> instances) {
+    PrimaryLocator locator =
+        PostgresSettings.withDefaults(instances, READS_PER_SECOND).createLocator();
+    return new CommitGuard(locator, locator.findPrimary());
   }
 
   static void runShell(String script) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.CommitAttempt;
@@ -270,6 +271,10 @@ final class TestOrigin implements AutoCloseable {
       position = batch.completeThrough();
     }
     return keys;
+  }
+
+  void adoptMembership(Membership membership) {
+    runWhilePaused(() -> adapter.updateMembership(membership));
   }
 
   boolean isOptionalForStartup() {

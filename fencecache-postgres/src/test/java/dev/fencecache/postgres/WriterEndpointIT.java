@@ -180,6 +180,7 @@ class WriterEndpointIT extends PostgresFixture {
     assertThat(origin.canProbe()).isFalse();
     server.stop();
     server.start();
+    server.runSql(CONFIRM_SQL);
     waitUntil(origin::canProbe);
   }
 

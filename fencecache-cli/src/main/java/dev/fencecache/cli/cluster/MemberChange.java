@@ -31,6 +31,7 @@ final class MemberChange {
   MemberChange(Deployment deployment, Console console) {
     this.deployment = deployment;
     this.console = console;
+    LocalCluster.checkNotStandalone(ClusterDirectory.ofConfigFile(deployment.configFile()));
   }
 
   /** Adds {@code member}. Only a replica of a PostgreSQL cluster has a {@code postgresUrl}. */
@@ -111,6 +112,7 @@ final class MemberChange {
             && deployment.config().getMember(nodeId).role() == Role.REPLICA;
     if (isStandby) {
       checkNotPromoted(nodeId);
+      PostgresConfig.reserveReplicaId(deployment.secrets(), nodeId);
     }
     drainMembers(List.of(nodeId));
     // A standby's origin can hold the evidence that this commit needs, so the node stops after it.
@@ -165,7 +167,7 @@ final class MemberChange {
     }
   }
 
-  /** Origins read at start-up which standbys they must watch for a promotion. */
+  /** Origins read their standbys' URLs at start-up. */
   private void restartOrigins(ClusterConfig config, Duration timeout) {
     List<String> nodeIds =
         Stream.of(Role.PRIMARY_GROUP, Role.REPLICA)

@@ -5,11 +5,13 @@ import dev.fencecache.cli.common.Console;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.transport.PortReservation;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -167,12 +169,16 @@ public final class MemberCommand {
             throw new IllegalArgumentException(
                 "the primary group has a fixed size; use `member replace`");
           }
+          Predicate<String> isReserved =
+              id ->
+                  postgresUrl != null
+                      && PostgresConfig.isReservedReplicaId(deployment.secrets(), id);
           String nodeId =
               requestedId != null
                   ? requestedId
                   : IntStream.iterate(1, number -> number + 1)
                       .mapToObj(number -> MemberConfig.formatId(role, number))
-                      .filter(id -> config.findMember(id).isEmpty())
+                      .filter(id -> config.findMember(id).isEmpty() && !isReserved.test(id))
                       .findFirst()
                       .orElseThrow();
           if (config.findMember(nodeId).isPresent()) {
@@ -180,6 +186,11 @@ public final class MemberCommand {
                 "--id="
                     + nodeId
                     + " is already a member; `member enable` returns a drained node to service");
+          }
+          if (isReserved.test(nodeId)) {
+            throw new IllegalArgumentException(
+                "--id=%s is that of a removed replica or the fallback origin, for which an origin with an older file would take it; choose another"
+                    .formatted(nodeId));
           }
           MemberConfig member =
               address.createMember(config, nodeId, role).withDrained(role != Role.PRIMARY_GROUP);

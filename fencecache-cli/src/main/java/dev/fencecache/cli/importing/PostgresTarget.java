@@ -3,11 +3,15 @@ package dev.fencecache.cli.importing;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.util.RawValue;
+import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.postgres.BulkWriter;
+import dev.fencecache.postgres.failover.CommitGuard;
+import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.failover.PrimaryLocator;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.io.IOException;
@@ -38,9 +42,12 @@ final class PostgresTarget implements AutoCloseable {
 
   PostgresTarget(Deployment deployment, Duration timeout) {
     retryTimeout = timeout;
-    url = PostgresConfig.findPrimary(deployment).url();
+    PrimaryLocator locator =
+        PostgresConfig.loadSettings(deployment, Role.PRIMARY_GROUP).createLocator();
+    Instance primary = locator.findPrimary();
+    url = primary.url();
     try {
-      writer = new BulkWriter(url, timeout);
+      writer = new BulkWriter(new CommitGuard(locator, primary), timeout);
     } catch (SQLException e) {
       throw createError(e);
     }

@@ -4,7 +4,10 @@ import dev.fencecache.cli.common.Console;
 import dev.fencecache.cli.common.ExitCodes;
 import dev.fencecache.postgres.DeploymentCheck.Finding;
 import dev.fencecache.postgres.DeploymentCheck.Severity;
+import dev.fencecache.postgres.failover.CommitGuard;
 import dev.fencecache.postgres.failover.FailoverMode;
+import dev.fencecache.postgres.failover.PrimaryStatus;
+import dev.fencecache.postgres.failover.ReplicationBarrier;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
@@ -130,8 +133,9 @@ public final class PostgresCommand {
               names = "--migration",
               paramLabel = "FILE",
               description =
-                  "SQL to run first, in the same transaction, such as the rename of a column that a view uses. --dry-run runs it and rolls back.")
+                  "SQL to run first, in the same transaction, such as the rename of a column that a view uses. --dry-run runs it and rolls back. It is refused like a commit through the cluster, so pass the cluster's options for standbys.")
           @Nullable Path migrationFile,
+      @Mixin StandbyOptions standbys,
       @Mixin ScriptOptions options)
       throws IOException {
     String migration = migrationFile == null ? null : Files.readString(migrationFile);
@@ -153,14 +157,17 @@ public final class PostgresCommand {
     runScript(
         target,
         options,
+        migration == null ? null : standbys.createGuard(target.url),
         (installer, connection) -> {
+          if (failoverMode != null) {
+            installer.setFailoverMode(failoverMode);
+          }
           SqlExecutor.Task<String> planner =
               _ -> {
                 String script = installer.planInstall(tables, views);
-                if (failoverMode != null) {
-                  return script + failoverMode.createStatement();
+                if (failoverMode == null) {
+                  FailoverMode.requireChoice(connection);
                 }
-                FailoverMode.requireChoice(connection);
                 return script;
               };
           if (migration == null) {
@@ -189,6 +196,7 @@ public final class PostgresCommand {
     runScript(
         target,
         options,
+        /* guard= */ null,
         (installer, _) -> installer.planUninstall(target.tableNames, viewNames),
         "Uninstalled",
         viewNames);
@@ -263,9 +271,16 @@ public final class PostgresCommand {
         : ExitCodes.SUCCESS;
   }
 
+  /**
+   * Plans and runs a script.
+   *
+   * @param guard decides a script that has the user's SQL. Any other can be repeated after a
+   *     failover, and can be the remedy for a refusal of commits, so it passes only the barrier.
+   */
   private void runScript(
       TargetOptions target,
       ScriptOptions options,
+      @Nullable CommitGuard guard,
       Planner planner,
       String result,
       List<String> viewNames) {
@@ -274,14 +289,17 @@ public final class PostgresCommand {
         target,
         connection -> {
           var installer = new Installer(connection, options.allowedPublications);
+          if (guard != null && !options.dryRun) {
+            guard.checkNewCommit(connection);
+          }
           String script = planner.planScript(installer, connection);
           for (String warning : installer.getWarnings()) {
             console.getErr().println("Warning: " + Console.escapeControlCharacters(warning));
           }
           if (options.dryRun) {
-            console.printLine("%s", script.stripTrailing());
+            console.printLine("%s%s;", script, ReplicationBarrier.WRITE_QUERY);
           } else {
-            installer.runScript(script);
+            commitScript(connection, installer, script, guard);
             console.printLine(
                 "%s %s on %s",
                 result,
@@ -289,6 +307,48 @@ public final class PostgresCommand {
                 new JdbcUrl(target.url));
           }
         });
+  }
+
+  private void commitScript(
+      Connection connection, Installer installer, String script, @Nullable CommitGuard guard)
+      throws SQLException {
+    var barrier = new ReplicationBarrier();
+    if (guard == null) {
+      barrier.observeStandbys(connection);
+    }
+    installer.runScript(script);
+    try {
+      if (guard == null) {
+        awaitStandbys(connection, barrier);
+      } else {
+        guard.confirmCommit(connection);
+      }
+    } catch (SQLException e) {
+      throw new SQLException(
+          "the script is committed on this server, but a failover can lose it: "
+              + Sql.describeFailure(e),
+          e);
+    }
+  }
+
+  /** Has no time limit, since the wait holds no lock. */
+  private void awaitStandbys(Connection connection, ReplicationBarrier barrier)
+      throws SQLException {
+    PrimaryStatus status = PrimaryStatus.fetchWithoutSchema(connection);
+    while (true) {
+      try {
+        barrier.requireReplication(connection, status);
+        return;
+      } catch (SQLException e) {
+        if (!Sql.hasState(e, Sql.UNREPLICATED_STATE)) {
+          throw e;
+        }
+        console
+            .getErr()
+            .println(
+                "The change is in effect, but no synchronous standby has confirmed it. If you stop waiting, a failover can undo it.");
+      }
+    }
   }
 
   static void runAction(UrlOptions target, DatabaseAction action) {

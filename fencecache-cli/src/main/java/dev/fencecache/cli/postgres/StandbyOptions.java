@@ -4,10 +4,13 @@ import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.postgres.DeploymentCheck;
 import dev.fencecache.postgres.DeploymentCheck.Finding;
 import dev.fencecache.postgres.failover.AsynchronousStandbys;
+import dev.fencecache.postgres.failover.CommitGuard;
 import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.failover.PrimaryLocator;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -69,6 +72,18 @@ final class StandbyOptions {
               Instance.Kind.ofStandby(number <= promotableUrls.size(), hasWriterEndpoint)));
     }
     return instances;
+  }
+
+  /** Returns the guard of a transaction on the primary of these standbys. */
+  CommitGuard createGuard(String primaryUrl) {
+    var primary =
+        new Instance(
+            PostgresConfig.formatNodeId(0),
+            new JdbcUrl(primaryUrl),
+            hasWriterEndpoint ? Instance.Kind.WRITER_ENDPOINT : Instance.Kind.PROMOTABLE);
+    List<Instance> instances = Stream.concat(Stream.of(primary), listInstances().stream()).toList();
+    return new CommitGuard(
+        new PrimaryLocator(instances, asynchronousStandbys, _ -> Optional.empty()), primary);
   }
 
   List<Finding> checkDeployment(String primaryUrl, List<String> tableNames) {

@@ -39,22 +39,26 @@ class StandbyCommandsIT extends DatabaseFixture {
   }
 
   @Test
-  void addsPromotableReplicaUnderTheIdOfARemovedUnpromotableReplica() {
+  void addsPromotableReplicaUnderAnotherIdThanTheRemovedOne() {
     try (TestCluster cluster = startCluster("--unpromotable-replica-url=" + standby.getUrl())) {
       cluster.runCommand("member", "remove", "replica-1").assertSuccess();
       Deployment deployment = cluster.loadDeployment();
       assertThat(deployment.config().postgres()).isEqualTo(new PostgresConfig(List.of()));
       assertThat(deployment.secrets().directory().resolve("postgres.replica-1.url")).doesNotExist();
 
-      // A file that an earlier release wrote can still list the id.
+      String urlOption = "--postgres-replica-url=" + standby.getUrl();
+      cluster
+          .runCommand("member", "add", "replica", urlOption, "--id=replica-1")
+          .assertError(2, "removed replica");
+
+      // A file that an earlier release wrote can still list the id of a replica that it removed.
       ConfigFile.write(
           deployment.configFile(),
           deployment.config().toBuilder()
-              .postgres(new PostgresConfig(List.of("replica-1")))
+              .postgres(new PostgresConfig(List.of("replica-2")))
               .build());
-      cluster
-          .runCommand("member", "add", "replica", "--postgres-replica-url", standby.getUrl())
-          .assertSuccess();
+      assertThat(cluster.runCommand("member", "add", "replica", urlOption).assertSuccess())
+          .contains("replica-2 is serving");
 
       assertThat(PostgresConfig.loadInstances(cluster.loadDeployment()))
           .hasSize(2)

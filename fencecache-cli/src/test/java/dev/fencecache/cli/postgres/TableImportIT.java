@@ -11,6 +11,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.postgres.BulkWriter;
+import dev.fencecache.postgres.failover.CommitGuard;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.io.IOException;
@@ -139,7 +140,7 @@ class TableImportIT extends DatabaseFixture {
   @Test
   void leavesNoTransactionOpenWhileTheFileIsParsed() throws SQLException {
     var url = new JdbcUrl(server.getUrl());
-    try (var writer = new BulkWriter(url, Duration.ZERO);
+    try (var writer = new BulkWriter(createGuard(), Duration.ZERO);
         Connection connection = url.openConnection(Duration.ofMinutes(1))) {
       assertThat(writer.findColumns(Key.of("product:1"))).containsKey("sku");
 
@@ -174,7 +175,7 @@ class TableImportIT extends DatabaseFixture {
 
   @Test
   void yieldsToApplicationInsteadOfDeadlocking() throws Exception {
-    try (var writer = new BulkWriter(new JdbcUrl(server.getUrl()), Duration.ofMinutes(1));
+    try (var writer = new BulkWriter(createGuard(), Duration.ofMinutes(1));
         Connection connection = server.openConnection()) {
       assertThat(writer.addWrites(createWrites(1, 1))).isNull();
       Sql.runStatements(
@@ -196,7 +197,7 @@ class TableImportIT extends DatabaseFixture {
   @Test
   void commitsNothingAfterTheCachedTablesChange() throws SQLException {
     server.runSql("CREATE TABLE seller (id int PRIMARY KEY)");
-    try (var writer = new BulkWriter(new JdbcUrl(server.getUrl()), Duration.ofMinutes(1))) {
+    try (var writer = new BulkWriter(createGuard(), Duration.ofMinutes(1))) {
       CommandResult.runCommand("postgres", "install", "--url", server.getUrl(), "--table=seller")
           .assertSuccess();
       assertThat(writer.addWrites(createWrites(1, 1))).isNull();
@@ -289,6 +290,10 @@ class TableImportIT extends DatabaseFixture {
 
     importText(rows + "1001,1002,\n1002,,\n").assertError(2, "line 1002", "product_sku_fkey");
     importText(rows + "1001,,1002\n1002,,\n").assertSuccess();
+  }
+
+  private CommitGuard createGuard() {
+    return new StandbyOptions().createGuard(server.getUrl());
   }
 
   private static List<Write> createWrites(int firstId, int rowCount) {

@@ -4,14 +4,17 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.fencecache.core.cluster.Region;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Limits;
+import dev.fencecache.postgres.ConfigurationCheck;
 import dev.fencecache.postgres.DeploymentCheck;
+import dev.fencecache.postgres.PostgresSettings;
 import dev.fencecache.postgres.failover.AsynchronousStandbys;
 import dev.fencecache.postgres.failover.FailoverMode;
 import dev.fencecache.postgres.failover.Instance;
-import dev.fencecache.postgres.failover.PrimaryLocator;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,9 @@ public record PostgresConfig(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) String region) {
   /** The primary's origin and the fallback origin. */
   public static final int PRIMARY_GROUP_SIZE = 2;
+
+  /** No new replica gets this id, so an origin whose file lacks that member knows its role. */
+  private static final String FALLBACK_ORIGIN_ID = MemberConfig.formatId(Role.PRIMARY_GROUP, 2);
 
   public PostgresConfig {
     unpromotableReplicas = List.copyOf(Objects.requireNonNullElse(unpromotableReplicas, List.of()));
@@ -69,6 +75,16 @@ public record PostgresConfig(
   public static void addStandby(Deployment deployment, String nodeId, String url) {
     DeploymentCheck.requireStandby(new JdbcUrl(url), findPrimary(deployment).url());
     deployment.secrets().writeSecret(formatSecretName(nodeId), url);
+  }
+
+  /** Records the id of a removed replica. An older file maps it to the removed standby. */
+  public static void reserveReplicaId(Secrets secrets, String nodeId) {
+    secrets.writeSecret(formatRemovalName(nodeId), "");
+  }
+
+  /** Returns whether a new replica must not get {@code nodeId}. */
+  public static boolean isReservedReplicaId(Secrets secrets, String nodeId) {
+    return nodeId.equals(FALLBACK_ORIGIN_ID) || secrets.hasSecret(formatRemovalName(nodeId));
   }
 
   /** Returns those URLs of {@link #listOriginIds} that the deployment's directory holds. */
@@ -119,7 +135,24 @@ public record PostgresConfig(
 
   /** Asks the servers of {@link #loadInstances} which of them is the primary. */
   public static Instance findPrimary(Deployment deployment) {
-    return PrimaryLocator.findPrimary(loadInstances(deployment));
+    return loadSettings(deployment, Role.PRIMARY_GROUP).createLocator().findPrimary();
+  }
+
+  /** Returns the settings of an origin with {@code role}. */
+  public static PostgresSettings loadSettings(Deployment deployment, Role role) {
+    ClusterConfig config = deployment.config();
+    var primaryGroupIds = new HashSet<>(Set.of(FALLBACK_ORIGIN_ID));
+    config.getMembers(Role.PRIMARY_GROUP).forEach(member -> primaryGroupIds.add(member.id()));
+    config.getMembers(Role.REPLICA).forEach(member -> primaryGroupIds.remove(member.id()));
+    return PostgresSettings.withDefaults(loadInstances(deployment), config.getReadCapacity(role))
+        .withConfigurationCheck(
+            new ConfigurationCheck(
+                config.publishedVersion(),
+                deployment.secrets().computeClusterHash(),
+                config.clusterId(),
+                getRegion(config).getMembershipKey(),
+                primaryGroupIds))
+        .withAsynchronousStandbys(Objects.requireNonNull(config.postgres()).asynchronousStandbys());
   }
 
   /**
@@ -152,6 +185,10 @@ public record PostgresConfig(
         members.stream().filter(member -> member.role() == Role.PRIMARY_GROUP).count(),
         1,
         PRIMARY_GROUP_SIZE);
+  }
+
+  private static String formatRemovalName(String nodeId) {
+    return "postgres." + nodeId + ".removed";
   }
 
   static String formatSecretName(String nodeId) {

@@ -2,6 +2,7 @@ package dev.fencecache.launcher.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.fencecache.core.cluster.MembershipRow;
 import dev.fencecache.core.runtime.CredentialDigest;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.core.signing.Signer;
@@ -72,6 +73,13 @@ public record Secrets(Path directory) {
 
   public boolean hasSigningSecret() {
     return hasSecret(SIGNING_SECRET);
+  }
+
+  /** Returns {@link MembershipRow#ANY_CLUSTER} without the signing secret, as for a command. */
+  public long computeClusterHash() {
+    return hasSigningSecret()
+        ? new Signer(readSigningSecret()).computeClusterHash()
+        : MembershipRow.ANY_CLUSTER;
   }
 
   public byte[] readSigningSecret() {

@@ -4,14 +4,12 @@ import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.ByteSize;
 import dev.fencecache.launcher.config.PostgresConfig;
-import dev.fencecache.postgres.ConfigurationCheck;
 import dev.fencecache.postgres.PostgresAdapter;
 import dev.fencecache.postgres.PostgresSettings;
 import dev.fencecache.store.StoreNode;
 import dev.fencecache.store.instance.StoreSettings;
 import dev.fencecache.store.raft.RaftSettings;
 import java.time.Duration;
-import java.util.Objects;
 
 /** Starts the server for a member's role. */
 final class RoleFactory {
@@ -34,18 +32,8 @@ final class RoleFactory {
   }
 
   private static OriginServer.Instance openPostgres(NodeEnvironment environment) {
-    var settings =
-        PostgresSettings.withDefaults(
-                PostgresConfig.loadInstances(environment.deployment()),
-                environment.getConfig().getReadCapacity(environment.member().role()))
-            .withConfigurationCheck(
-                new ConfigurationCheck(
-                    environment.getConfig().publishedVersion(),
-                    environment.createSigner().computeClusterHash(),
-                    environment.getConfig().clusterId(),
-                    PostgresConfig.getRegion(environment.getConfig()).getMembershipKey()))
-            .withAsynchronousStandbys(
-                Objects.requireNonNull(environment.getConfig().postgres()).asynchronousStandbys());
+    PostgresSettings settings =
+        PostgresConfig.loadSettings(environment.deployment(), environment.member().role());
     var adapter =
         environment
             .runtime()
@@ -59,7 +47,7 @@ final class RoleFactory {
     return new OriginServer.Instance(
         adapter.getDatabase(),
         handler -> handler,
-        _ -> {},
+        adapter::updateMembership,
         adapter::isOptionalForStartup,
         adapter::close);
   }

@@ -12,7 +12,8 @@ import java.util.List;
 
 /** The entry point of a process that runs every member of a cluster. */
 public final class StandaloneMain {
-  private static final String PROCESS_ID = "standalone";
+  /** Takes the position of the node id among the process's arguments. */
+  public static final String PROCESS_ID = "standalone";
 
   /** Each role follows those that it calls. The members stop in the reverse order. */
   private static final List<Role> START_ORDER =

@@ -20,10 +20,11 @@ import org.jspecify.annotations.Nullable;
  * any state    -&gt; DISCONNECTED  a statement fails
  * DISCONNECTED -&gt; STANDBY       the server is in recovery, or is a reader beside an endpoint
  * DISCONNECTED, STANDBY
- *              -&gt; REFUSING      it is writable, and unconfirmed or unpromotable
+ *              -&gt; REFUSING      it is writable, and unconfirmed, unpromotable or removed
  *              -&gt; CHECKING      it is writable; its rounds begin
  * CHECKING     -&gt; PRIMARY       a round has succeeded, and recent polls contradict nothing
- *              -&gt; REFUSING      a poll shows a second primary, a successor or a moved endpoint
+ *              -&gt; REFUSING      a poll shows a second primary, a successor or a moved endpoint,
+ *                               or a round shows that the server is read-only
  * PRIMARY, REFUSING
  *              -&gt; each other, or CHECKING, as polls arrive and age
  * </pre>
@@ -77,7 +78,6 @@ public final class FailoverMachine {
   }
 
   private final Instance instance;
-  private final List<Instance> otherInstances;
   private final Observations observations;
   private final boolean allowsAsynchronousStandbys;
   private final Clock clock;
@@ -96,8 +96,6 @@ public final class FailoverMachine {
       @Nullable AsynchronousStandbys asynchronousStandbys,
       Clock clock) {
     this.instance = instance;
-    this.otherInstances =
-        observations.getInstances().stream().filter(other -> !other.equals(instance)).toList();
     this.observations = observations;
     this.allowsAsynchronousStandbys = asynchronousStandbys != null;
     this.clock = clock;
@@ -124,6 +122,7 @@ public final class FailoverMachine {
         firstRoundNanos = clock.readNanos();
       }
       primary = status;
+      observations.recordConfirmation(status);
     }
   }
 
@@ -136,7 +135,7 @@ public final class FailoverMachine {
 
   /** Returns whether the origin runs rounds on the server. */
   public boolean isWritable() {
-    return fixedDecision == null;
+    return fixedDecision == null && observations.isListed(instance);
   }
 
   /** Returns the result of the last round, or null unless {@link #isWritable}. */
@@ -153,11 +152,15 @@ public final class FailoverMachine {
   public Decision decideProbe(long calledAtNanos) {
     if (fixedDecision != null) {
       return fixedDecision;
+    } else if (!observations.isListed(instance)) {
+      return Decision.ofRefusal(Problem.OUTDATED_FILE, describeInstance(instance) + " was removed");
     } else if (primary == null) {
       return Decision.CHECKING;
+    } else if (primary.isReadOnly()) {
+      return Decision.ofRefusal(Problem.READ_ONLY, describeInstance(instance));
     }
     Decision decision = Decision.PRIMARY;
-    for (Instance other : otherInstances) {
+    for (Instance other : observations.getInstances()) {
       Decision otherDecision = checkOtherInstance(primary, other, calledAtNanos);
       if (otherDecision.state == State.REFUSING) {
         return otherDecision;
@@ -193,7 +196,7 @@ public final class FailoverMachine {
     return primary != null
         && !primary.hasSynchronousStandbys()
         && !allowsAsynchronousStandbys
-        && otherInstances.stream().noneMatch(Instance::isPromotable)
+        && findPromotableStandby() == null
         && listUpstreams().stream()
             .map(observations::getAttribution)
             .anyMatch(SenderAttribution::needsMessages);
@@ -212,7 +215,7 @@ public final class FailoverMachine {
       }
     }
     if (primary.mode() == null
-        && (hasEndpoint() || !otherInstances.isEmpty() || hasStreamingStandby())) {
+        && (hasEndpoint() || observations.getInstances().size() > 1 || hasStreamingStandby())) {
       warnings.put(Problem.FAILOVER_MODE_MISSING, describeInstance(instance));
     }
     return warnings;
@@ -223,7 +226,7 @@ public final class FailoverMachine {
   }
 
   private Decision checkOtherInstance(PrimaryStatus own, Instance other, long calledAtNanos) {
-    if (!other.isPromotable()) {
+    if (other.equals(instance) || !other.isPromotable()) {
       return Decision.PRIMARY;
     }
     Observation observation = observations.findObservation(other.nodeId());
@@ -283,11 +286,9 @@ public final class FailoverMachine {
     } else if (primary != null && primary.hasSynchronousStandbys() && isReplicationHidden()) {
       return Decision.ofRefusal(Problem.REPLICATION_HIDDEN, describeInstance(instance));
     }
-    for (Instance other : otherInstances) {
-      if (other.isPromotable()) {
-        return Decision.ofRefusal(
-            Problem.ASYNCHRONOUS_STANDBY, describeInstance(other) + " is promotable");
-      }
+    String promotableStandby = findPromotableStandby();
+    if (promotableStandby != null) {
+      return Decision.ofRefusal(Problem.ASYNCHRONOUS_STANDBY, promotableStandby);
     }
     Observation own = observations.findObservation(instance.nodeId());
     if (!isRecent(own, MAX_OBSERVATION_AGE, calledAtNanos)) {
@@ -309,6 +310,20 @@ public final class FailoverMachine {
       decision = Decision.CHECKING;
     }
     return decision.state == State.PRIMARY ? checkSendersOfRound(own, calledAtNanos) : decision;
+  }
+
+  /** Describes a listed standby that may be promoted, or returns null. */
+  private @Nullable String findPromotableStandby() {
+    for (Instance other : observations.getInstances()) {
+      if (!other.equals(instance) && other.isPromotable()) {
+        return describeInstance(other) + " is promotable";
+      }
+    }
+    List<String> addedIds = observations.listAddedIds();
+    return addedIds.isEmpty()
+        ? null
+        : "node_id=%s may be promotable, and the configuration file lacks it"
+            .formatted(addedIds.getFirst());
   }
 
   /**

@@ -7,12 +7,14 @@ import dev.fencecache.postgres.failover.Observation.Reply;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
+import dev.fencecache.postgres.jdbc.SqlExecutor.Task;
 import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -48,12 +50,26 @@ public final class InstanceMonitor implements AutoCloseable {
   }
 
   private final NodeContext context;
+  private final Task<Optional<ReplicaList>> replicaLoader;
+  private final ProblemReporter reporter;
   private final Observations observations;
   private final List<Poller> pollers;
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
 
-  public InstanceMonitor(NodeContext context, List<Instance> instances) {
+  /**
+   * Creates a monitor.
+   *
+   * @param replicaLoader reads each server's member list once. An origin that starts from an old
+   *     file may find no primary through which it could adopt the list.
+   */
+  public InstanceMonitor(
+      NodeContext context,
+      List<Instance> instances,
+      Task<Optional<ReplicaList>> replicaLoader,
+      ProblemReporter reporter) {
     this.context = context;
+    this.replicaLoader = replicaLoader;
+    this.reporter = reporter;
     this.observations = new Observations(instances);
     this.pollers = instances.stream().map(Poller::new).toList();
   }
@@ -65,6 +81,17 @@ public final class InstanceMonitor implements AutoCloseable {
   public void start() {
     pollInstances();
     context.scheduleRepeating(POLL_INTERVAL.toNanos(), () -> pollers.forEach(Poller::pollIfDue));
+  }
+
+  /** See {@link Observations#adoptReplicas}. */
+  public void adoptReplicas(ReplicaList replicas) {
+    observations.adoptReplicas(replicas);
+    reporter.setOutdatedReplicas(observations.describeOutdatedReplicas());
+    for (Poller poller : pollers) {
+      if (!observations.isListed(poller.instance)) {
+        poller.executor.stopPooling();
+      }
+    }
   }
 
   public void addListener(Listener listener) {
@@ -97,8 +124,7 @@ public final class InstanceMonitor implements AutoCloseable {
   }
 
   /** Runs on a JDBC thread. */
-  private static Reply fetchReply(Connection connection, ClockReading startedAt)
-      throws SQLException {
+  static Reply fetchReply(Connection connection, ClockReading startedAt) throws SQLException {
     ServerStatus status = ServerStatus.fetch(connection);
     Row row = status.isStandby() || !status.isInstalled() ? null : findPrimaryRow(connection);
     return row == null
@@ -128,6 +154,7 @@ public final class InstanceMonitor implements AutoCloseable {
     private long replacedNanos = startedAt.nanos();
     private boolean isPolling;
     private boolean isRequested;
+    private volatile boolean hasLoadedReplicas;
 
     Poller(Instance instance) {
       this.instance = instance;
@@ -155,7 +182,7 @@ public final class InstanceMonitor implements AutoCloseable {
     }
 
     void startPoll() {
-      if (isPolling) {
+      if (isPolling || !observations.isListed(instance)) {
         return;
       }
       isPolling = true;
@@ -163,7 +190,13 @@ public final class InstanceMonitor implements AutoCloseable {
       ClockReading pollStart = ClockReading.of(context.getClock());
       startedAt = pollStart;
       executor.submitTask(
-          connection -> fetchReply(connection, pollStart),
+          connection -> {
+            Reply reply = fetchReply(connection, pollStart);
+            if (!hasLoadedReplicas && reply.status().isInstalled()) {
+              loadReplicas(connection);
+            }
+            return reply;
+          },
           this::finishPoll,
           exception ->
               finishPoll(
@@ -172,6 +205,17 @@ public final class InstanceMonitor implements AutoCloseable {
                       Sql.describeFailure(exception),
                       exception instanceof SQLTimeoutException
                           || exception.getCause() instanceof SocketTimeoutException)));
+    }
+
+    /** Runs on a JDBC thread. The event loop adopts the list before it gets the poll's reply. */
+    private void loadReplicas(Connection connection) throws SQLException {
+      try {
+        replicaLoader.run(connection).ifPresent(list -> context.execute(() -> adoptReplicas(list)));
+        hasLoadedReplicas = true;
+      } catch (SQLException e) {
+        // A locked table must not hide the server's role. The next poll tries again.
+        Sql.runStatements(connection, "ROLLBACK");
+      }
     }
 
     private void finishPoll(Observation observation) {

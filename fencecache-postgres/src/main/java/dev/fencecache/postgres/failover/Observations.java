@@ -7,6 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +18,11 @@ import org.jspecify.annotations.Nullable;
 public final class Observations {
   private static final int MAX_REPLACED_TERM_COUNT = 64;
 
-  private final List<Instance> instances;
+  /** Those of the file, without the replicas that a later member list has lacked. */
+  private List<Instance> instances;
+
+  private final Set<String> removedIds = new TreeSet<>();
+  private ReplicaList latestReplicas = new ReplicaList(-1, Set.of());
   private final Map<String, Observation> lastObservations = new HashMap<>();
   private final Map<String, Reply> lastReplies = new HashMap<>();
   private final Map<String, SenderAttribution> attributionsByNodeId = new HashMap<>();
@@ -24,8 +30,49 @@ public final class Observations {
   /** Maps a {@link PrimaryStatus#getTermId} to the node whose server accepted writes after it. */
   private final LinkedHashMap<String, String> successorIdsByTermId = new LinkedHashMap<>();
 
+  /** The same by {@link PrimaryStatus#getTimelineId}, until a server on it is confirmed again. */
+  private final Map<String, String> successorIdsByTimelineId = new HashMap<>();
+
+  /** The first of {@code instances} is that of the primary group, which cannot be removed. */
   public Observations(List<Instance> instances) {
     this.instances = instances;
+  }
+
+  /**
+   * Forgets each replica that {@code replicas} lacks. No list restores one, because its server can
+   * have been promoted for other use, and its id can now denote another server.
+   */
+  public void adoptReplicas(ReplicaList replicas) {
+    if (replicas.version() > latestReplicas.version()) {
+      latestReplicas = replicas;
+    }
+    instances.stream()
+        .skip(1)
+        .map(Instance::nodeId)
+        .filter(nodeId -> !replicas.nodeIds().contains(nodeId))
+        .forEach(this::forgetReplica);
+    instances = instances.stream().filter(this::isListed).toList();
+  }
+
+  /** Returns false once a member list has lacked the instance's replica. */
+  public boolean isListed(Instance instance) {
+    return !removedIds.contains(instance.nodeId());
+  }
+
+  /** Names the replicas in which the file differs from the member lists, or returns null. */
+  public @Nullable String describeOutdatedReplicas() {
+    List<String> addedIds = listAddedIds();
+    return addedIds.isEmpty() && removedIds.isEmpty()
+        ? null
+        : "added=%s, removed=%s".formatted(addedIds, removedIds);
+  }
+
+  /** Returns the published replicas that have no instance. Their standbys may be promotable. */
+  List<String> listAddedIds() {
+    return latestReplicas.nodeIds().stream()
+        .filter(nodeId -> instances.stream().noneMatch(listed -> listed.nodeId().equals(nodeId)))
+        .sorted()
+        .toList();
   }
 
   public List<Instance> getInstances() {
@@ -33,8 +80,14 @@ public final class Observations {
   }
 
   public void addObservation(Instance instance, Observation observation) {
+    if (!isListed(instance)) {
+      return;
+    }
     lastObservations.put(instance.nodeId(), observation);
     if (observation instanceof Reply reply) {
+      if (reply.primary() != null) {
+        recordConfirmation(reply.primary());
+      }
       if (instance.isPromotable() && !reply.status().isStandby() && !reply.needsConfirmation()) {
         recordReplacedTerms(instance.nodeId(), reply.status());
       }
@@ -98,7 +151,17 @@ public final class Observations {
 
   /** Returns the node whose server has replaced {@code primary}, even if that is now silent. */
   @Nullable String findSuccessorId(PrimaryStatus primary) {
-    return successorIdsByTermId.get(primary.getTermId());
+    String successorId = successorIdsByTermId.get(primary.getTermId());
+    return successorId == null && primary.confirmationTime().isEmpty()
+        ? successorIdsByTimelineId.get(primary.getTimelineId())
+        : successorId;
+  }
+
+  /** Makes a confirmation that followed a replacement outlast the server's next restart. */
+  void recordConfirmation(PrimaryStatus primary) {
+    if (!primary.confirmationTime().isEmpty() && findSuccessorId(primary) == null) {
+      successorIdsByTimelineId.remove(primary.getTimelineId());
+    }
   }
 
   /** Returns whether the standby receives WAL, or is silent while its upstream still sends it. */
@@ -115,6 +178,18 @@ public final class Observations {
     return attributionsByNodeId.computeIfAbsent(upstream.nodeId(), _ -> new SenderAttribution());
   }
 
+  private void forgetReplica(String nodeId) {
+    ServerStatus status = findLastStatus(nodeId);
+    WalStreams.Receiver receiver = status == null ? null : status.streams().receiver();
+    removedIds.add(nodeId);
+    lastObservations.remove(nodeId);
+    lastReplies.remove(nodeId);
+    attributionsByNodeId.remove(nodeId);
+    attributionsByNodeId.values().forEach(each -> each.forgetStandby(nodeId, receiver));
+    successorIdsByTermId.values().removeIf(nodeId::equals);
+    successorIdsByTimelineId.values().removeIf(nodeId::equals);
+  }
+
   private ServerStatus getLastStatus(String nodeId) {
     return Objects.requireNonNull(findLastStatus(nodeId));
   }
@@ -125,6 +200,7 @@ public final class Observations {
       PrimaryStatus primary = reply.primary();
       if (primary != null && successor.hasLaterTimeline(primary)) {
         successorIdsByTermId.put(primary.getTermId(), successorId);
+        successorIdsByTimelineId.put(primary.getTimelineId(), successorId);
       }
     }
     while (successorIdsByTermId.size() > MAX_REPLACED_TERM_COUNT) {

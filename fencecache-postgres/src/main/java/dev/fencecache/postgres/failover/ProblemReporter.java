@@ -1,7 +1,9 @@
 package dev.fencecache.postgres.failover;
 
 import dev.fencecache.core.runtime.NodeContext;
+import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,6 +15,9 @@ public final class ProblemReporter {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProblemReporter.class);
 
   private volatile Map<Problem, String> details = Map.of();
+
+  private Map<Problem, String> databaseDetails = Map.of();
+  private @Nullable String outdatedReplicas;
 
   public ProblemReporter(NodeContext context) {
     for (Problem problem : Problem.values()) {
@@ -26,8 +31,25 @@ public final class ProblemReporter {
     }
   }
 
-  /** Replaces the current problems. Each detail names the servers concerned. */
+  /** Replaces the problems of the served instance. Each detail names the servers concerned. */
   public void setProblems(Map<Problem, String> newDetails) {
+    databaseDetails = newDetails;
+    if (outdatedReplicas == null) {
+      reportProblems(newDetails);
+    } else {
+      var allDetails = new HashMap<>(newDetails);
+      allDetails.put(Problem.OUTDATED_FILE, outdatedReplicas);
+      reportProblems(allDetails);
+    }
+  }
+
+  /** Sets the detail of {@link Problem#OUTDATED_FILE}, which an idle origin has too. */
+  void setOutdatedReplicas(@Nullable String detail) {
+    outdatedReplicas = detail;
+    setProblems(databaseDetails);
+  }
+
+  private void reportProblems(Map<Problem, String> newDetails) {
     if (newDetails.equals(details)) {
       return;
     }

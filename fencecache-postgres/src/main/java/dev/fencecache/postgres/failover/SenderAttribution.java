@@ -85,6 +85,14 @@ final class SenderAttribution {
     attributeSenders();
   }
 
+  /** Withdraws each proof that counted a standby which is no longer listed. */
+  void forgetStandby(String nodeId, @Nullable Receiver lastReceiver) {
+    linksByNodeId.remove(nodeId);
+    if (lastReceiver != null) {
+      receiverIdsBySenderId.values().removeIf(ids -> ids.contains(lastReceiver.id()));
+    }
+  }
+
   /** Returns whether a sender that can be that of {@code receiver} is attributed and still runs. */
   boolean hasSender(Receiver receiver) {
     return receiverIdsBySenderId.values().stream().anyMatch(ids -> ids.contains(receiver.id()));

@@ -15,6 +15,9 @@ import org.postgresql.util.PSQLWarning;
 
 /** Runs and quotes SQL. */
 public final class Sql {
+  /** The SQLSTATE of a transaction that is committed, but unconfirmed by the standbys. */
+  public static final String UNREPLICATED_STATE = "08007";
+
   /**
    * The log tables change size much faster than their statistics, and a cached sequential scan
    * would outlive the moment at which it was cheap.
@@ -73,7 +76,8 @@ public final class Sql {
         // The warning has no SQLSTATE of its own, and its text depends on lc_messages.
         if (warning instanceof PSQLWarning serverWarning
             && "SyncRepWaitForLSN".equals(serverWarning.getServerErrorMessage().getRoutine())) {
-          throw new SQLException("the wait for the synchronous standbys was canceled", "08007");
+          throw new SQLException(
+              "the wait for the synchronous standbys was canceled", UNREPLICATED_STATE);
         }
       }
       return resultSets;

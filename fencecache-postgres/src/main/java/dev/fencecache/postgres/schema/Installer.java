@@ -2,6 +2,7 @@ package dev.fencecache.postgres.schema;
 
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.codec.MembershipCodec;
+import dev.fencecache.postgres.failover.FailoverMode;
 import dev.fencecache.postgres.jdbc.OuterTransaction;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.sql.Connection;
@@ -30,13 +31,11 @@ public final class Installer {
          AND dependent.identity !~ '^(fencecache_(record_write|check_truncate[_0-9]*) on |fencecache_check_(ddl|detach)$|guard[a-z_]* on fencecache[.])'
       """;
 
-  /** Waits for the synchronous standbys after a script's local commit has released its locks. */
-  private static final String BARRIER_SQL =
-      "SELECT pg_catalog.setval(pg_catalog.to_regclass('fencecache.replication_barrier'), 1);\n";
-
   private final Connection connection;
   private final List<String> allowedPublications;
   private final List<String> warnings = new ArrayList<>();
+
+  private String finalStatements = "";
 
   public Installer(Connection connection) {
     this(connection, List.of());
@@ -50,6 +49,11 @@ public final class Installer {
   public Installer(Connection connection, List<String> allowedPublications) {
     this.connection = connection;
     this.allowedPublications = allowedPublications;
+  }
+
+  /** Makes the scripts that are planned from now on store {@code mode}. */
+  public void setFailoverMode(FailoverMode mode) {
+    finalStatements = mode.createStatement();
   }
 
   public String planInstall(List<TableOptions> tables) throws SQLException {
@@ -136,7 +140,10 @@ public final class Installer {
     runScript(planInstall(List.of(), views));
   }
 
-  /** Runs a planned script. After a failure nothing has changed; close the connection. */
+  /**
+   * Runs a planned script, and waits for no standby. After a failure nothing has changed; close the
+   * connection.
+   */
   public void runScript(String script) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
@@ -208,7 +215,9 @@ public final class Installer {
     if (catalog.isOutdated() && !definitions.isEmpty()) {
       PublicationCheck.requireAllowed(connection, allowedPublications);
     }
-    return new ScriptPlanner(connection, catalog, definitions).planScript(requested) + BARRIER_SQL;
+    return new ScriptPlanner(connection, catalog, definitions).planScript(requested)
+        + finalStatements
+        + "COMMIT;\n";
   }
 
   private void checkNoDependents() throws SQLException {

@@ -61,7 +61,10 @@ final class ScriptPlanner {
     isSchemaAltered = !catalog.isOutdated() && isSchemaAltered(connection);
   }
 
-  /** Returns the script, which also repairs and verifies the recording of {@code requested}. */
+  /**
+   * Returns the script without its {@code COMMIT}. It also repairs and verifies the recording of
+   * {@code requested}.
+   */
   String planScript(List<Definition> requested) throws SQLException {
     List<Definition> stored =
         definitions.stream()
@@ -121,7 +124,7 @@ final class ScriptPlanner {
           DROP SCHEMA fencecache CASCADE;
           """);
     }
-    return String.join("\n", parts) + "COMMIT;\n";
+    return String.join("\n", parts);
   }
 
   /** Brings the schema's own objects to the current format, or repairs them. */

@@ -336,6 +336,7 @@ final class FailoverSimulation {
         mode,
         hasSynchronousStandbys,
         0,
-        Set.of());
+        Set.of(),
+        false);
   }
 }
