@@ -52,14 +52,14 @@ public final class BulkWriter implements AutoCloseable {
 
   private static final String COLUMN_QUERY =
       """
-      SELECT attname::text AS name, NOT attnotnull AND NOT typnotnull AS is_nullable,
+      SELECT attname::text AS name,
              typoutput IN ('json_out'::regproc, 'jsonb_out'::regproc) AS is_json
         FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
        WHERE attrelid = to_regclass(?) AND attnum > 0
       """;
 
   /** The properties of a column that decide how its text becomes a field of a value. */
-  public record Column(boolean isNullable, boolean isJson) {}
+  public record Column(boolean isJson) {}
 
   /** Why the write at {@code writeIndex} is invalid. */
   public record Refusal(int writeIndex, String reason) {}
@@ -91,6 +91,11 @@ public final class BulkWriter implements AutoCloseable {
     }
   }
 
+  /** Returns the {@code bytea} column that holds the values of the key's table, if it has one. */
+  public @Nullable String findValueColumn(Key key) {
+    return catalog.findDefinition(key) instanceof CachedTable table ? table.valueColumn() : null;
+  }
+
   /** Returns by name the columns of the key's table, or none unless its values are rows as JSON. */
   public Map<String, Column> findColumns(Key key) throws SQLException {
     if (!(catalog.findDefinition(key) instanceof CachedTable table)
@@ -101,8 +106,7 @@ public final class BulkWriter implements AutoCloseable {
     if (columns == null) {
       columns = new HashMap<>();
       for (Row row : queryCatalog(COLUMN_QUERY, table.table().toSql())) {
-        columns.put(
-            row.getString("name"), new Column(row.isTrue("is_nullable"), row.isTrue("is_json")));
+        columns.put(row.getString("name"), new Column(row.isTrue("is_json")));
       }
       columnsByPrefix.put(table.keyPrefix(), columns);
     }

@@ -61,6 +61,16 @@ record ColumnMapping(@Nullable String keyColumn, String keyPrefix, @Nullable Str
   }
 
   Row createRow(long lineNumber, String keyText, String valueText) {
+    byte[] value;
+    try {
+      value = Utf8.encodeText("the value", valueText);
+    } catch (IllegalArgumentException e) {
+      throw new InputException(lineNumber, e.getMessage(), e);
+    }
+    return createRow(lineNumber, keyText, value);
+  }
+
+  Row createRow(long lineNumber, String keyText, byte[] value) {
     String key = keyPrefix + keyText;
     if (keyText.isEmpty()) {
       throw new InputException(lineNumber, "the key is empty");
@@ -72,7 +82,6 @@ record ColumnMapping(@Nullable String keyColumn, String keyPrefix, @Nullable Str
     try {
       Limits.checkRange(
           "key_bytes", Utf8.encodeText("the key", key).length, 1, Limits.MAX_KEY_BYTES);
-      byte[] value = Utf8.encodeText("the value", valueText);
       Limits.checkRange("value_bytes", value.length, 0, Limits.MAX_VALUE_BYTES);
       return new Row(lineNumber, key, value);
     } catch (IllegalArgumentException e) {

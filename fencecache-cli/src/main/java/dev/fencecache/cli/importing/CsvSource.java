@@ -123,12 +123,22 @@ final class CsvSource implements RowSource {
               + key
               + " with empty cells looks like a summary row; delete the row, or fill its cells");
     }
+    String fullKey = mapping.createRow(lineNumber, key, "").key();
+    String byteaColumn = target == null ? null : target.findValueColumn(fullKey);
+    if (byteaColumn != null && valueColumn != null) {
+      String cell = record.get(header.names().indexOf(valueColumn));
+      return mapping.createRow(lineNumber, key, PostgresTarget.decodeBytea(lineNumber, cell));
+    } else if (cellsByName.containsKey(byteaColumn)) {
+      throw new InputException(
+          lineNumber,
+          "the table stores each value in its column \"%1$s\", which the whole record would replace; pass --value-column=%1$s"
+              .formatted(byteaColumn));
+    }
     if (valueColumn != null && !mapping.isTableColumn(target, lineNumber, key, valueColumn)) {
       return mapping.createRow(lineNumber, key, cellsByName.getOrDefault(valueColumn, ""));
     }
     var fields = new LinkedHashMap<String, Object>(cellsByName);
     if (target != null) {
-      String fullKey = mapping.createRow(lineNumber, key, "").key();
       fields.replaceAll(
           (name, _) ->
               target.convertCell(

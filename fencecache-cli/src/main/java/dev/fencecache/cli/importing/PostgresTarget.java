@@ -1,5 +1,7 @@
 package dev.fencecache.cli.importing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -17,6 +19,7 @@ import dev.fencecache.postgres.jdbc.Sql;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** The PostgreSQL tables that an import writes. Not thread-safe. */
 final class PostgresTarget implements AutoCloseable {
   private static final JsonFactory FACTORY = new JsonFactory();
+  private static final String HEX_PREFIX = "\\x";
 
   /** The rows of a transaction, which are read again for each attempt. */
   interface ChunkSource {
@@ -56,7 +60,7 @@ final class PostgresTarget implements AutoCloseable {
   /** Returns the field for a CSV cell, which it reads as {@code COPY} does. */
   Object convertCell(long lineNumber, String key, String columnName, @Nullable String cell) {
     BulkWriter.Column column = findColumn(key, columnName);
-    if (cell == null && column != null && column.isNullable()) {
+    if (cell == null && column != null) {
       return new RawValue("null");
     }
     String text = Objects.requireNonNullElse(cell, "");
@@ -75,6 +79,32 @@ final class PostgresTarget implements AutoCloseable {
               + "\"; leave the cell empty for SQL NULL");
     }
     return new RawValue(text);
+  }
+
+  /** See {@link BulkWriter#findValueColumn}. */
+  @Nullable String findValueColumn(String key) {
+    return writer.findValueColumn(Key.of(key));
+  }
+
+  /** Returns the bytes that {@code COPY} stores for a CSV cell of a {@code bytea} column. */
+  static byte[] decodeBytea(long lineNumber, @Nullable String cell) {
+    if (cell == null) {
+      throw new InputException(
+          lineNumber,
+          "an empty cell is NULL, which a value cannot be; write \"\" for an empty value");
+    } else if (!cell.contains("\\")) {
+      return cell.getBytes(UTF_8);
+    } else if (cell.startsWith(HEX_PREFIX)) {
+      try {
+        return HexFormat.of().parseHex(cell, HEX_PREFIX.length(), cell.length());
+      } catch (IllegalArgumentException e) {
+        throw new InputException(lineNumber, "the bytea cell is not valid hexadecimal", e);
+      }
+    }
+    throw new InputException(
+        lineNumber,
+        "a backslash in a bytea cell starts an escape; write the cell as \\x and hexadecimal digits,"
+            + " or import the text from JSON Lines");
   }
 
   /** Returns null unless the values of the key's table are rows as JSON that have this column. */

@@ -79,8 +79,9 @@ class TableImportIT extends DatabaseFixture {
 
   @Test
   void readsJsonAndNullCellsAsCopyDoes() throws IOException {
-    importText("id,sku,attributes,note,title\n1,,\"{\"\"a\"\": 1}\",\"\",\n2,5,,,x\n")
+    importText("id,sku,attributes,note,title\n1,,\"{\"\"a\"\": 1}\",\"\",\"\"\n2,5,,,x\n")
         .assertSuccess();
+    importText("id,note,title\n2,a,\n").assertError(2, "line 2", "title", "not-null");
     importText("id,attributes\n1,\"1,\"\"sku\"\":9\"\n").assertError(2, "line 2", "not valid JSON");
     importText("id,attributes\n1,null\n").assertError(2, "line 2", "JSON null");
 
@@ -97,6 +98,29 @@ class TableImportIT extends DatabaseFixture {
           .isEqualTo(
               "{\"id\":2,\"sku\":5,\"parent_id\":null,\"attributes\":null,\"note\":null,\"title\":\"x\"}");
     }
+  }
+
+  @Test
+  void readsCellOfValueColumnAsCopyDoes() throws IOException, SQLException {
+    server.runSql("CREATE TABLE document (id text PRIMARY KEY, body bytea NOT NULL)");
+    CommandResult.runCommand(
+            "postgres",
+            "install",
+            "--url",
+            server.getUrl(),
+            "--table=document",
+            "--value-column=body")
+        .assertSuccess();
+
+    importDocuments("id,value\na,\\x00ff\nb,Hello\nc,\"\"\n").assertSuccess();
+    importDocuments("id,value\na,\\x0\n").assertError(2, "line 2", "hexadecimal");
+    importDocuments("id,value\na,x\\101\n").assertError(2, "line 2", "backslash");
+    importDocuments("id,value\na,\n").assertError(2, "line 2", "NULL");
+    importDocuments("id,body\na,\\x01\n").assertError(2, "--value-column=body");
+
+    assertThat(
+            countRows("document WHERE (id, body) IN (('a', '\\x00ff'), ('b', 'Hello'), ('c', ''))"))
+        .isEqualTo(3);
   }
 
   @Test
@@ -312,6 +336,11 @@ class TableImportIT extends DatabaseFixture {
     try (Connection connection = server.openConnection()) {
       return Sql.queryRow(connection, "SELECT count(*) FROM " + fromClause).getLong("count");
     }
+  }
+
+  private CommandResult importDocuments(String text) throws IOException {
+    Path file = Files.writeString(directory.resolve("documents.csv"), text);
+    return cluster.runCommand("import", file, "--key-prefix=document:");
   }
 
   private CommandResult importText(String text, String... options) throws IOException {
