@@ -22,7 +22,7 @@ BEGIN
   MERGE INTO fencecache.write_summary s
   USING (SELECT key, max(write_number), max(edit_number), array_agg(locked_number),
                 CASE WHEN row_count < page_size THEN max(locked_number) END
-           FROM (SELECT * FROM deleted ORDER BY key) sorted GROUP BY key)
+           FROM (SELECT * FROM deleted WHERE write_number >= 0 ORDER BY key) sorted GROUP BY key)
           d (key, write_number, edit_number, locked_numbers, folded_number)
      ON s.key = d.key
    WHEN MATCHED AND (s.folded_number > ALL (locked_numbers)) IS NOT TRUE THEN UPDATE

@@ -393,20 +393,27 @@ BEGIN
   END IF;
 END $$;
 
-CREATE OR REPLACE FUNCTION fencecache.record_view_write(written_key text) RETURNS void LANGUAGE plpgsql AS $$
+-- Without raises_version, the row only invalidates its key. It then lacks is_view and precedes every
+-- folded_number, so it counts in no version, and summarize_page leaves it out.
+CREATE OR REPLACE FUNCTION fencecache.record_view_write(written_key text, raises_version boolean = false)
+RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   INSERT INTO fencecache.outbox (transaction_id, write_number, write_id, key, is_view)
-  VALUES (pg_current_xact_id(), fencecache.get_next_write_number(), fencecache.get_next_write_id(), written_key, true);
+  VALUES (pg_current_xact_id(), CASE WHEN raises_version THEN fencecache.get_next_write_number() ELSE -1 END,
+          fencecache.get_next_write_id(), written_key, raises_version);
   PERFORM fencecache.verify_own_writes();
 END $$;
 
 -- Records a write of a key of a listing that is not current, and returns the version that it gives the
 -- key, with a batch that precedes it. The caller then reads the join; see ListingBypass.java.
+-- Readers choose the keys, and a list's summary is permanent. So a key without writes gets none, and
+-- takes a drawn number as its version. Later writes, later draws and the next offset all exceed that.
 CREATE OR REPLACE FUNCTION fencecache.begin_bypass(prefix text, planned_definition_id uuid, read_key text)
 RETURNS TABLE (version bigint, history_id bigint, last_position bigint, fingerprint_id uuid)
 LANGUAGE plpgsql AS $$
 DECLARE
   cached fencecache.cached_table;
+  has_writes boolean;
 BEGIN
   IF pg_is_in_recovery() THEN
     RETURN;
@@ -419,13 +426,16 @@ BEGIN
      AND planned_definition_id = (SELECT definition_id FROM fencecache.installation);
   IF FOUND THEN
     PERFORM fencecache.require_tracked_listing(prefix, cached.fingerprint_id);
-    PERFORM fencecache.record_view_write(read_key);
+    has_writes := (SELECT write_count > 0 FROM fencecache.summarize_writes(read_key));
+    PERFORM fencecache.record_view_write(read_key, has_writes);
     -- The cleanup takes a key without entries for absent, and must keep its version.
     PERFORM FROM fencecache.write_summary WHERE key = read_key FOR UPDATE;
     UPDATE fencecache.write_summary SET absent_since = NULL WHERE key = read_key AND absent_since IS NOT NULL;
     RETURN QUERY
-      SELECT fencecache.get_version(cached, read_key), head.history_id, head.position, cached.fingerprint_id
-        FROM fencecache.batch head ORDER BY position DESC LIMIT 1;
+      SELECT CASE WHEN has_writes THEN fencecache.get_version(cached, read_key)
+                  ELSE fencecache.compute_version(cached, nextval('fencecache.write_number')) END,
+             head.history_id, head.position, cached.fingerprint_id
+        FROM (SELECT * FROM fencecache.batch ORDER BY position DESC LIMIT 1) head;
   END IF;
 END $$;
 
