@@ -91,6 +91,28 @@ class ColumnSwapIT extends ViewFixture {
   }
 
   @Test
+  void visitsNoEarlierRenumberedWriteBesideLongSnapshot() throws Exception {
+    runSql(SWAP);
+    beginTransaction("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    runSql("SET synchronous_commit = off");
+    runSql(
+        "DO $$ BEGIN FOR index IN 1 .. 3000 LOOP " + UNCACHED_WRITE + " COMMIT; END LOOP; END $$");
+    origin.probe();
+    closeResource(origin);
+    runSql(UNCACHED_WRITE);
+
+    Connection round =
+        beginTransaction(
+            "SELECT fencecache.append_batch(history_id, position)"
+                + " FROM (TABLE fencecache.batch ORDER BY position DESC LIMIT 1) head");
+
+    String table = "'fencecache.renumbered_write'::regclass";
+    assertThat(queryLong(round, "pg_stat_get_xact_blocks_fetched(%s)".formatted(table)))
+        .isLessThan(queryLong(round, "pg_relation_size(%s) / 8192".formatted(table)));
+    assertThat(queryLong(round, "SELECT count(*) FROM fencecache.renumbered_write")).isZero();
+  }
+
+  @Test
   void invalidatesOnlyWrittenKeysAfterRepeatedGrant() throws SQLException {
     runSql(GRANT);
     LogPosition start = origin.probe();

@@ -379,6 +379,32 @@ EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
   RETURN false;
 END $$;
 
+-- Returns the rows that have become visible since head_snapshot. A round deletes all earlier ones, which a
+-- long snapshot keeps in the table, so this must not visit them.
+CREATE OR REPLACE FUNCTION fencecache.list_renumbered_writes(head_snapshot pg_snapshot)
+RETURNS TABLE (row_id tid, written_prefix text) LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+  RETURN QUERY
+    SELECT w.* FROM fencecache.list_ended_ranges(coalesce(head_snapshot, '1:1:'), pg_current_snapshot()), LATERAL (
+      SELECT ctid, key_prefix FROM fencecache.renumbered_write WHERE transaction_id BETWEEN first_id AND last_id OFFSET 0) w;
+END $$;
+
+-- The table's file is empty unless columns have been renumbered, and its size costs no query.
+CREATE OR REPLACE FUNCTION fencecache.has_renumbered_write(head_snapshot pg_snapshot) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF pg_relation_size('fencecache.renumbered_write') = 0 THEN
+    RETURN false;
+  END IF;
+  RETURN EXISTS (SELECT FROM fencecache.list_renumbered_writes(head_snapshot));
+END $$;
+
+CREATE OR REPLACE FUNCTION fencecache.delete_renumbered_writes(row_ids tid[]) RETURNS void
+LANGUAGE plpgsql SET enable_seqscan = off SET enable_tidscan = on SET jit = off AS $$
+BEGIN
+  DELETE FROM fencecache.renumbered_write WHERE ctid = ANY (row_ids);
+END $$;
+
 -- Stores the new fingerprints, and raises the versions of the key prefixes whose values may have
 -- changed without outbox rows. The caller holds the log's lock, and takes its snapshot afterwards.
 -- A prefix with a pinned offset is returned at once, and again when its versions have risen. In between,
@@ -391,7 +417,8 @@ DECLARE
   is_deferred boolean;
   old_facts text[];
   new_facts text[];
-  has_renumbered_write boolean;
+  head_snapshot CONSTANT pg_snapshot := (SELECT snapshot FROM fencecache.batch ORDER BY position DESC LIMIT 1);
+  renumbered_ids tid[];
   writer_ids text[];
   open_ids text[];
   unverified CONSTANT record := fencecache.list_unverified_prefixes();
@@ -400,14 +427,15 @@ BEGIN
                  WHERE key_prefix = ANY (unverified.prefixes) AND CASE WHEN key_prefix = ANY (unverified.prefixes)
                    THEN fingerprint <> fencecache.list_facts(key_prefix) OR unrecorded_writers <> '{}' END
                 UNION SELECT key_prefix FROM fencecache.bulk_write WHERE key_prefix <> ''
-                UNION SELECT key_prefix FROM fencecache.renumbered_write
+                UNION SELECT written_prefix COLLATE "C" FROM fencecache.list_renumbered_writes(head_snapshot)
   LOOP
     -- One snapshot shows both the facts and the writes that preceded them.
-    WITH deleted AS (DELETE FROM fencecache.renumbered_write WHERE key_prefix = prefix RETURNING true)
-    SELECT fingerprint, fencecache.list_facts(prefix), EXISTS (TABLE deleted), unrecorded_writers
-      INTO old_facts, new_facts, has_renumbered_write, writer_ids
-      FROM fencecache.cached_table WHERE key_prefix = prefix;
-    cause := CASE WHEN NOT FOUND THEN 'uninstall' END;
+    SELECT fingerprint, CASE WHEN key_prefix IS NOT NULL THEN fencecache.list_facts(prefix) END, unrecorded_writers,
+           ARRAY(SELECT row_id FROM fencecache.list_renumbered_writes(head_snapshot) WHERE written_prefix = prefix),
+           CASE WHEN key_prefix IS NULL THEN 'uninstall' END
+      INTO old_facts, new_facts, writer_ids, renumbered_ids, cause
+      FROM (SELECT) one_row LEFT JOIN fencecache.cached_table ON key_prefix = prefix;
+    PERFORM fencecache.delete_renumbered_writes(renumbered_ids) WHERE renumbered_ids <> '{}';
     IF writer_ids <> '{}' THEN
       open_ids := fencecache.list_open_writers(writer_ids);
       IF open_ids <> writer_ids THEN
@@ -419,7 +447,7 @@ BEGIN
     END IF;
     IF old_facts <> new_facts THEN
       DELETE FROM fencecache.catalog_digest WHERE scope IN ('tables', 'prefix=' || prefix);
-      cause := coalesce(fencecache.describe_change(old_facts, new_facts, has_renumbered_write), cause);
+      cause := coalesce(fencecache.describe_change(old_facts, new_facts, renumbered_ids <> '{}'), cause);
       -- A statement that is planned for the new fingerprint_id must not see an older catalog.
       PERFORM fencecache.await_catalog_invalidations();
       PERFORM fencecache.track_open_writers(prefix,

@@ -2,3 +2,8 @@ UPDATE fencecache.installation SET format_version = 6 WHERE true;
 
 -- The upgrade replaces our functions, which must not end the history.
 UPDATE fencecache.schema_state SET row_version_hash = NULL WHERE true;
+
+-- Rounds find these rows by transaction id. The upgrade invalidates every prefix, so the old ones are not needed.
+DELETE FROM fencecache.renumbered_write WHERE true;
+ALTER TABLE fencecache.renumbered_write
+  DROP CONSTRAINT renumbered_write_pkey, ADD CONSTRAINT renumbered_write_pkey PRIMARY KEY (transaction_id, key_prefix);

@@ -59,14 +59,14 @@ BEGIN
              AND fencecache.has_current_history() END);
 END $$;
 
--- Whether record_schema_changes, record_changes and assign_history would have nothing to do in the
--- caller's snapshot. Starting their queries costs more than running them, so this has only one.
+-- Whether, without a renumbered write, record_schema_changes, record_changes and assign_history would have
+-- nothing to do in the caller's snapshot. Starting their queries costs more than running them, so this has only one.
 CREATE OR REPLACE FUNCTION fencecache.has_only_recorded_changes(head fencecache.batch)
 RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN fencecache.has_valid_sequence(head) AND fencecache.has_accepted_timeline()
      AND head.history_id = (SELECT id FROM fencecache.history) AND fencecache.has_current_history()
-     AND NOT EXISTS (TABLE fencecache.bulk_write) AND NOT EXISTS (TABLE fencecache.renumbered_write)
+     AND NOT EXISTS (TABLE fencecache.bulk_write)
      AND 2 = (SELECT count(*) FROM fencecache.catalog_digest d
                WHERE scope IN ('schema', 'tables') AND coalesce(omitted_prefixes, '{}') = '{}'
                  AND digest = fencecache.compute_digest(d));
@@ -88,6 +88,7 @@ DECLARE
   appended fencecache.batch;
   write_count integer;
   needs_check boolean := true;
+  has_renumbered_write boolean := false;
 BEGIN
   PERFORM fencecache.lock_log(), set_config('synchronous_commit', 'local', true),
           set_config('fencecache.is_own_write', 'on', true);
@@ -97,8 +98,10 @@ BEGIN
   IF (known_history_id, known_position) = (head.history_id, head.position) THEN
     SELECT pg_current_snapshot(),
            ((harmless_ids <> '{}' AND fencecache.has_only_harmless_commits(pg_current_snapshot(), harmless_ids))
-            OR fencecache.has_only_recorded_changes(head)) IS NOT TRUE
-      INTO appended.snapshot, needs_check;
+            OR fencecache.has_only_recorded_changes(head)) IS NOT TRUE,
+           fencecache.has_renumbered_write(head.snapshot)
+      INTO appended.snapshot, needs_check, has_renumbered_write;
+    needs_check := needs_check OR has_renumbered_write;
   END IF;
   IF needs_check THEN
     PERFORM fencecache.record_schema_changes(head);
@@ -135,13 +138,17 @@ BEGIN
     PERFORM fencecache.detect_schema_change() WHERE NOT fencecache.has_current_digest('schema');
   END IF;
 
-  IF NOT appended.is_every_key THEN
+  IF appended.is_every_key THEN
+    -- A restored dump's rows have another server's transaction ids, which no round would visit.
+    DELETE FROM fencecache.renumbered_write WHERE fencecache.is_sequenced(transaction_id, appended.snapshot);
+  ELSE
     write_count := (SELECT count(*) FROM fencecache.list_writes(
                       head.snapshot, appended.snapshot, page_size => max_counted_write_count));
     IF write_count = max_counted_write_count THEN
       appended.position := head.position + max_page_count;
-    -- An idle database gets no batch.
-    ELSIF write_count = 0 AND appended.changed_prefixes = '{}' AND appended.history_id = head.history_id THEN
+    -- An idle database gets no batch. A renumbered write gets one, so that no later round visits its dead row.
+    ELSIF write_count = 0 AND appended.changed_prefixes = '{}' AND appended.history_id = head.history_id
+          AND NOT has_renumbered_write THEN
       RETURN head;
     END IF;
     -- A prefix is a record in every slot, and a position's records must fit into one message.
