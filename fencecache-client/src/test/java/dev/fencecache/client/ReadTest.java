@@ -162,6 +162,14 @@ class ReadTest {
   }
 
   @Test
+  void appliesUncachedPrefixToEveryDefinitionOfItsView() {
+    cluster.database.putRow("stock@0a1b:1", "6");
+
+    assertThat(cluster.readText(client, "stock@0a1b:1")).isEqualTo("6");
+    assertThat(cluster.listReceived(CacheMessage.Get.class)).isEmpty();
+  }
+
+  @Test
   void returnsResultOrErrorForEachKeyInOrder() {
     cluster.readText(client, "a");
     var overload = new RequestError(ErrorCode.OVERLOADED, "at capacity", 700, null, null);

@@ -1,10 +1,13 @@
 package dev.fencecache.cli.warming;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.fencecache.cli.common.Console;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.KeyResult;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.RequestRejectedException;
+import dev.fencecache.core.cluster.ReadPolicy;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.postgres.schema.KeyScanner;
@@ -87,7 +90,8 @@ final class CacheWarmer {
   }
 
   private boolean isCacheable(String key) {
-    return uncachedPrefixes.stream().noneMatch(key::startsWith);
+    return uncachedPrefixes.stream()
+        .noneMatch(prefix -> ReadPolicy.matchesPrefix(key.getBytes(UTF_8), prefix.getBytes(UTF_8)));
   }
 
   private void readBatch(List<String> keys) {

@@ -44,7 +44,7 @@ public final class ViewFile {
               DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
-  private static final Pattern VIEW_NAME = Pattern.compile("[\\p{L}\\p{N}_./-]{1,128}");
+  private static final Pattern VIEW_NAME = Pattern.compile("[\\p{L}\\p{N}_./@-]{1,128}");
   private static final Pattern SORT_KEY =
       Pattern.compile("(?is)(.+?)(?:\\s+(?:asc|(desc)))?(?:\\s+nulls\\s+(first|last))?");
   private static final int DEFAULT_MAX_PAGE_COUNT = 20;
@@ -107,7 +107,7 @@ public final class ViewFile {
         "page_size",
         "max_pages");
     if (!VIEW_NAME.matcher(view.name).matches()) {
-      throw view.createError("named with 1 to 128 letters, digits and characters of \"_./-\"");
+      throw view.createError("named with 1 to 128 letters, digits and characters of \"_./@-\"");
     }
     boolean isList = view.getField("list").toBoolean();
     for (String name : List.of("order_by", "limit", "page_size")) {

@@ -5,6 +5,7 @@ import dev.fencecache.core.cluster.Location;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Placement;
+import dev.fencecache.core.cluster.ReadPolicy;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestError;
@@ -163,7 +164,7 @@ public final class Router {
   /** Thread-safe. */
   public boolean isUncached(Key key) {
     for (byte[] prefix : uncachedPrefixes) {
-      if (key.startsWith(prefix)) {
+      if (ReadPolicy.matchesPrefix(key.getBytes(), prefix)) {
         return true;
       }
     }
