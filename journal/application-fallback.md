@@ -1,6 +1,6 @@
 # Reading the database while the cache is down
 
-A Spring application exited at start without the cache, and failed every read during an outage. The Django package could fall back, because its views are declared on models. Spring has only a key.
+A Spring application exited at start without the cache, and failed every read during an outage. The Django package could fall back, because its views are declared on models. Spring has only a key. Django later moved to the same function; see the last section.
 
 ## Where the SQL comes from
 
@@ -27,3 +27,16 @@ The first version also read each part of a view in a snapshot of its own, so a r
 ## Not waiting for each timeout
 
 A failed read starts a probe. If that fails too, the other reads go straight to the database until a probe succeeds. Each of them starts one if none is running, so there is no timer. At first one failed read sufficed, and so one locked table sent the hits of all others to the limited fallback.
+
+## One fallback for Django too
+
+Django's own fallback, through the ORM, repeated none of the lessons above, and gave four kinds of wrong answer. It now calls `read_values`, and so does a transaction that has written. The ORM computes a view only where there is no cluster, as in tests.
+
+| Option for the connection | Why not, or why |
+|---|---|
+| The application's | Inside `atomic()` it has an old snapshot or uncommitted rows, and psycopg has no timeout short of closing it. |
+| Django's pool | The waiting requests can hold all of its connections. |
+| A new one for each read | 24 to 29 ms a read, since each session compiles the functions again. |
+| **A thread that keeps one until it is idle for 1 s** | 4.0 to 4.3 ms. The caller waits for the thread with a timeout, and then shuts its socket down. |
+
+The ORM's fallback took 2.5 to 3.6 ms for the same product with a seller and three images, and 10 to 11 ms on a new connection. These are medians of three alternating runs on a busy machine. About 2 ms of the new figure are the catalog checks, which Spring pays too. They could use the stored digests as a shortcut, but no round refreshes those during an outage.

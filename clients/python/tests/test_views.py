@@ -4,16 +4,21 @@ from collections.abc import Callable, Iterator
 from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
 from typing import Any
+from unittest import mock
 from uuid import uuid4
 
 import pytest
 from django.core.exceptions import ImproperlyConfigured
-from django.db import connection
-from django.test.utils import CaptureQueriesContext, override_settings
+from django.db import DataError, connection
+from django.db.models import F
+from django.db.models.lookups import IExact
+from django.test.utils import CaptureQueriesContext, override_settings, register_lookup
 from shop.cache_views import CategoryListing, Menu, ProductBySlug, ProductPage, SampleRow, SellerCard, SellerProducts
-from shop.models import Category, Image, Placement, Product, Sample, Seller
+from shop.models import Category, Image, Item, Placement, Product, Sample, Seller
 
-from fencecache.django import ListView, View, open_scope
+from fencecache import RejectedError
+from fencecache.django import NOW, ListView, View, open_scope
+from fencecache.django.columns import create_converter, localize_constant
 from fencecache.django.views import check_views, declared_views
 
 
@@ -109,7 +114,18 @@ def test_lists_and_pages() -> None:
     (View, {"embed": ["pictures"]}, r"embed='pictures'.*images"),
     (View, {"reference": {"seller": ProductPage}}, "reference='seller' needs a View"),
     (View, {"where": {"title__icontains": "a"}}, "title__icontains"),
+    (View, {"where": {"price__range": (1, 2)}}, "unsupported lookup"),
+    (View, {"where": {"title": NOW}}, "needs constants"),
+    (View, {"where": {"title": F("slug")}}, "needs constants"),
+    (View, {"where": {"seller__in": Seller.objects.all()}}, "needs constants"),
+    (View, {"where": {"seller__in": iter([1])}}, "iterator"),
+    (View, {"where": {"seller__in": [None]}}, "no row or all rows"),
+    (View, {"where": {"pk__gt": "x"}}, "is invalid"),
+    (View, {"where": {"pk__gt": 5, "id__gt": 1}}, "repeats an operator"),
+    (View, {"model": Item, "where": {"document": None}}, "compares JSON"),
     (ListView, {"order_by": ["images"]}, "path='images'"),
+    (ListView, {"order_by": [F("price").desc(nulls_last=True)]}, "only the names of fields"),
+    (ListView, {"model": Item, "order_by": ["-shelf"]}, "shelf_id"),
 ])
 def test_names_invalid_field(base: type, attributes: dict[str, Any], message: str) -> None:
     view: Any = type("Invalid", (base,), {"model": Product, **attributes})
@@ -119,3 +135,43 @@ def test_names_invalid_field(base: type, attributes: dict[str, Any], message: st
         assert [error.obj for error in check_views()] == [view]
     finally:
         del declared_views["invalid"]
+
+
+@pytest.mark.parametrize("attributes", [{"key": ["slug"]}, {"where": {"slug": "a"}}])
+def test_refuses_field_with_own_lookup(attributes: dict[str, Any]) -> None:
+    with register_lookup(Product._meta.get_field("slug"), IExact, lookup_name="exact"):
+        test_names_invalid_field(View, attributes, "lookup=IExact")
+
+
+def test_digest_covers_referenced_view() -> None:
+    def get_digest(seller_fields: list[str]) -> str:
+        try:
+            seller = type("Target", (View,), {"model": Seller, "fields": seller_fields})
+            view: Any = type("Referrer", (View,), {"model": Product, "reference": {"seller": seller}})
+            return str(view.get_installed_name())
+        finally:
+            del declared_views["target"], declared_views["referrer"]
+
+    assert get_digest(["name"]) == get_digest(["name"]) != get_digest(["password"])
+
+
+def test_refuses_absent_list() -> None:
+    with mock.patch("fencecache.django.views.read_json", return_value=[None]):
+        for read in Menu.get, lambda: CategoryListing.get(category=1):
+            with pytest.raises(RejectedError, match="never absent"):
+                read()
+
+
+@pytest.mark.parametrize("name, value", [("score", Decimal("3.5")), ("flag", "false"), ("label", 5)])
+def test_refuses_value_of_retyped_column(name: str, value: Any) -> None:
+    with pytest.raises(DataError, match=f"shop.Item.{name}"):
+        create_converter(Item._meta.get_field(name), connection)(value)
+
+
+@pytest.mark.parametrize("value", [datetime(2026, 3, 29, 2, 30), datetime(2026, 10, 25, 2, 30)])
+def test_localizes_naive_time_like_the_database(value: datetime) -> None:
+    with connection.cursor() as cursor:
+        cursor.execute("SELECT %s::timestamp AT TIME ZONE 'Europe/Berlin'", [value])
+        [expected] = cursor.fetchone()
+    with override_settings(TIME_ZONE="Europe/Berlin"):
+        assert localize_constant(value) == expected

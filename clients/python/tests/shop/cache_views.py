@@ -1,6 +1,6 @@
 from fencecache.django import NOW, ListView, PagedView, View
 
-from . import models
+from . import generated_views, models  # noqa: F401
 
 
 class SellerCard(View):
@@ -9,6 +9,7 @@ class SellerCard(View):
 
 
 class ProductPage(View):
+    name = "product_page"
     model = models.Product
     reference = {"seller": SellerCard}
     embed = ["images"]

@@ -5,9 +5,10 @@ from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
 from django.core.exceptions import ImproperlyConfigured
-from django.db.models import F, Prefetch
+from django.db.models import F, Prefetch, Q
 
 from .columns import create_converter
+from .key_columns import KeyColumn
 from .paths import PathResolver, get_field, quote_table, split_lookup
 
 if TYPE_CHECKING:
@@ -46,7 +47,7 @@ class Selection:
         ]
         paths = PathResolver(model, connection)
         resolved_key = [paths.resolve_path(path) for path in key]
-        self.key_fields = [key_field for _, key_field in resolved_key]
+        self.key_columns = [KeyColumn(path, each, connection) for path, (_, each) in zip(key, resolved_key)]
         self._fields = self._list_fields(declaration.fields, paths)
         self._decoders = [(each.column, create_converter(each, connection)) for each in self._fields]
         self._attribute_names = [each.attname for each in self._fields]
@@ -60,7 +61,7 @@ class Selection:
             "order_by": paths.translate_ordering(self._ordering),
             "join": paths.joins,
             "reference": {
-                name_reference(foreign_key): {"view": view.name, "on": [foreign_key.column]}
+                name_reference(foreign_key): {"view": view.get_installed_name(), "on": [foreign_key.column]}
                 for foreign_key, view in self._references
             },
             "embed": {embed.accessor_name: embed.describe_embed() for embed in self._embeds},
@@ -83,23 +84,18 @@ class Selection:
             self.model._meta.pk,
             *(paths.resolve_path(name)[1] for name in names),
             *(foreign_key for foreign_key, _ in self._references),
-            *self.key_fields,
+            *(column.model_field for column in self.key_columns),
         ]
         return [each for each in all_fields if each in selected]
 
     def decode_instance(self, row: dict[str, Any]) -> Any:
-        try:
-            values = [convert(row[column]) for column, convert in self._decoders]
-            instance = self.model.from_db(self._alias, self._attribute_names, values)
-            for foreign_key, view in self._references:
-                target = row[name_reference(foreign_key)]
-                foreign_key.set_cached_value(instance, target and view.get_selection().decode_instance(target))
-            for embed in self._embeds:
-                embed.attach_rows(instance, row[embed.accessor_name])
-        except KeyError as error:
-            raise ImproperlyConfigured(
-                f"the installed view of model={self.model._meta.label} lacks the field {error}; "
-                "run `manage.py fencecache install`") from error
+        values = [convert(row[column]) for column, convert in self._decoders]
+        instance = self.model.from_db(self._alias, self._attribute_names, values)
+        for foreign_key, view in self._references:
+            target = row[name_reference(foreign_key)]
+            foreign_key.set_cached_value(instance, target and view.get_selection().decode_instance(target))
+        for embed in self._embeds:
+            embed.attach_rows(instance, row[embed.accessor_name])
         return instance
 
     def create_query(self, key_filters: Mapping[str, Any]) -> Any:
@@ -107,14 +103,16 @@ class Selection:
         # One call of filter() joins each relation once. A view's joins are inner, and Django's are if they must match.
         paths = [*self.key, *(split_lookup(lookup)[0] for lookup in self._filters), *self._ordering]
         joined = {path.removeprefix("-").rpartition("__")[0] for path in paths} - {""}
-        conditions = {f"{path}__isnull": False for path in joined} | self._filters | dict(key_filters)
+        conditions = Q(*((f"{path}__isnull", False) for path in joined), *self._filters.items(), *key_filters.items())
         # Unlike a string, F orders by a foreign key's column, and not by the related model's ordering.
         ordering = [F(path[1:]).desc() if path.startswith("-") else F(path) for path in self._ordering]
         prefetches = [
             *(Prefetch(key.name, view.get_selection().create_query({})) for key, view in self._references),
             *(Prefetch(embed.accessor_name, embed.create_query({})) for embed in self._embeds),
         ]
-        query = self.model._base_manager.using(self._alias).filter(**conditions).order_by(*ordering, F("pk"))
+        # It has the methods of the default manager's queries, but not their filters.
+        query = type(self.model._default_manager.all())(self.model, using=self._alias)
+        query = query.filter(conditions).order_by(*ordering, F("pk"))
         return query.only(*(each.name for each in self._fields)).prefetch_related(*prefetches)
 
 
@@ -131,6 +129,7 @@ class EmbeddedSelection(Selection):
         super().__init__(relation.related_model, embed, connection, [relation.field.name], is_list=True)
         if "join" in self.definition:
             raise ImproperlyConfigured(f"embed={embed.relation!r} can filter and sort only by its own fields")
+        self._query = self.create_query({})
 
     def describe_embed(self) -> dict[str, Any]:
         return {("on" if name == "key" else name): value for name, value in self.definition.items()}
@@ -140,7 +139,8 @@ class EmbeddedSelection(Selection):
         instances = [self.decode_instance(row) for row in rows]
         for instance in instances:
             self._foreign_key.set_cached_value(instance, parent)
-        query = getattr(parent, self.accessor_name).get_queryset()
+        # A query that is derived from this one, as by first() or filter(), keeps its conditions and order.
+        query = getattr(parent, self.accessor_name)._apply_rel_filters(self._query.all())
         query._result_cache = instances
         query._prefetch_done = True
         parent.__dict__.setdefault("_prefetched_objects_cache", {})[self.accessor_name] = query

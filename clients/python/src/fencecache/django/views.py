@@ -1,5 +1,7 @@
 """The base classes of declared views. Declare subclasses in an application's module `cache_views`."""
 
+import hashlib
+import json
 import re
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -7,14 +9,19 @@ from functools import cache
 from typing import Any, ClassVar
 
 from django.core import checks
-from django.core.exceptions import ImproperlyConfigured, ValidationError
+from django.core.exceptions import ImproperlyConfigured
 from django.db import connections
-from django.db.models import Model
 
+from ..errors import RejectedError
 from ..keys import format_key
 from .conf import get_settings
+from .key_columns import KeyPart
 from .reading import read_json
 from .selection import Embed, Selection
+
+Key = tuple[KeyPart, ...]
+
+DIGEST_LENGTH = 12
 
 declared_views: dict[str, type["BaseView"]] = {}
 
@@ -22,6 +29,7 @@ declared_views: dict[str, type["BaseView"]] = {}
 class BaseView:
     model: ClassVar[Any]
     name: ClassVar[str]
+    has_explicit_name: ClassVar[bool]
     key: ClassVar[Sequence[str]] = ("pk",)
     fields: ClassVar[Sequence[str] | None] = None
     where: ClassVar[Mapping[str, Any] | None] = None
@@ -32,6 +40,7 @@ class BaseView:
     def __init_subclass__(cls) -> None:
         if not hasattr(cls, "model"):
             return
+        cls.has_explicit_name = bool(vars(cls).get("name"))
         cls.name = vars(cls).get("name") or re.sub(r"(?<=[a-z0-9])(?=[A-Z])", "_", cls.__name__).lower()
         other = declared_views.setdefault(cls.name, cls)
         if other is not cls:
@@ -48,36 +57,36 @@ class BaseView:
         return cls.get_selection().definition
 
     @classmethod
-    def _parse_key(cls, arguments: Mapping[str, Any]) -> tuple[Any, ...] | None:
-        """Returns the key's values as the fields' types, or None if no row can have them."""
+    @cache
+    def get_installed_name(cls) -> str:
+        """Returns NAME@DIGEST, which denotes only this definition and those of the views that it references."""
+        digest = hashlib.sha256(json.dumps(cls.describe_view(), sort_keys=True).encode()).hexdigest()
+        return f"{cls.name}@{digest[:DIGEST_LENGTH]}"
+
+    @classmethod
+    def _parse_key(cls, arguments: Mapping[str, Any]) -> Key | None:
+        """Returns None if no row can have the key."""
         if set(arguments) != set(cls.key):
             raise TypeError(f"{cls.__name__} takes the key {list(cls.key)}, but got {list(arguments)}")
-        values = []
-        for path, field in zip(cls.key, cls.get_selection().key_fields):
-            value = arguments[path]
-            if isinstance(value, Model) and field.is_relation:
-                value = getattr(value, field.target_field.attname)
-            try:
-                value = field.to_python(value)
-            except ValidationError:
-                return None
-            if value is None or (isinstance(value, str) and "\0" in value):
-                return None
-            values.append(value)
-        return tuple(values)
+        parts = [column.parse_argument(arguments[column.path]) for column in cls.get_selection().key_columns]
+        return None if None in parts else tuple(filter(None, parts))
 
     @classmethod
-    def _format_key(cls, key: tuple[Any, ...], *page: int) -> str:
-        parts = [field.get_prep_value(value) for field, value in zip(cls.get_selection().key_fields, key)]
-        return format_key(cls.name, *parts, *page)
+    def _read_values(cls, keys: Iterable[Key], *page: int) -> list[Any]:
+        name = cls.get_installed_name()
+        cache_keys = [format_key(name, *(part.text for part in key), *page) for key in keys]
+        try:
+            values = read_json(cache_keys, cls.get_selection().table_names)
+        except RejectedError as error:
+            error.add_note(f"`manage.py fencecache check` tells whether view={name} is installed.")
+            raise
+        if cls.is_list and None in values:
+            raise RejectedError(f"keys={cache_keys} are not valid for view={name}, since a list is never absent")
+        return values
 
     @classmethod
-    def _read_values(cls, keys: Iterable[tuple[Any, ...]], *page: int) -> list[Any]:
-        return read_json([cls._format_key(key, *page) for key in keys], cls.get_selection().table_names)
-
-    @classmethod
-    def _query_rows(cls, key: tuple[Any, ...]) -> Any:
-        return cls.get_selection().create_query(dict(zip(cls.key, key)))
+    def _query_rows(cls, key: Key) -> Any:
+        return cls.get_selection().create_query({path: part.value for path, part in zip(cls.key, key)})
 
 
 class View(BaseView):
@@ -104,13 +113,16 @@ class View(BaseView):
         return cls._read_instances(list(dict.fromkeys(key for key in keys if key is not None)))
 
     @classmethod
-    def _read_instances(cls, keys: list[tuple[Any, ...]]) -> list[Any]:
+    def _read_instances(cls, keys: list[Key]) -> list[Any]:
         selection = cls.get_selection()
         if get_settings().url is not None:
             return [selection.decode_instance(row) for row in cls._read_values(keys) if row is not None]
         query = selection.create_query(
-            {f"{path}__in": {key[index] for key in keys} for index, path in enumerate(cls.key)})
-        found = {tuple(getattr(row, field.attname) for field in selection.key_fields): row for row in query}
+            {f"{path}__in": [key[index].value for key in keys] for index, path in enumerate(cls.key)})
+        found = {
+            cls._parse_key({column.path: getattr(row, column.model_field.attname) for column in selection.key_columns}):
+            row for row in query
+        }
         return [found[key] for key in keys if key in found]
 
     @classmethod
@@ -134,7 +146,7 @@ class ListView(BaseView):
             return []
         if get_settings().url is None:
             return list(cls._query_rows(key)[:cls.limit])
-        return [cls.get_selection().decode_instance(row) for row in cls._read_values([key])[0] or []]
+        return [cls.get_selection().decode_instance(row) for row in cls._read_values([key])[0]]
 
     @classmethod
     def describe_view(cls) -> dict[str, Any]:
@@ -171,12 +183,21 @@ class PagedView(BaseView):
         if get_settings().url is None:
             query = cls._query_rows(key)
             return Page(list(query[(page - 1) * cls.page_size:page * cls.page_size]), query.count())
-        value = cls._read_values([key], page)[0] or {"items": [], "total_count": 0}
+        value = cls._read_values([key], page)[0]
         return Page([cls.get_selection().decode_instance(row) for row in value["items"]], value["total_count"])
 
     @classmethod
     def describe_view(cls) -> dict[str, Any]:
         return super().describe_view() | {"list": True, "page_size": cls.page_size, "max_pages": cls.max_pages}
+
+
+def describe_views() -> dict[str, Any]:
+    """Returns this release's views by installed name. Other programs read a view under its explicit `name`."""
+    return {
+        name: view.describe_view()
+        for view in declared_views.values()
+        for name in [view.get_installed_name(), *([view.name] if view.has_explicit_name else [])]
+    }
 
 
 def check_views(**_: Any) -> list[Any]:

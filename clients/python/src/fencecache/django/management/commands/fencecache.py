@@ -1,7 +1,8 @@
-"""`manage.py fencecache`: prints, installs or checks the declared views."""
+"""`manage.py fencecache`: prints, installs or checks the declared views, or uninstalls outdated ones."""
 
 import json
 import os
+import re
 import subprocess
 import tempfile
 from argparse import REMAINDER, ArgumentParser
@@ -13,51 +14,83 @@ from django.core.management.base import BaseCommand, CommandError
 from django.db import connections
 
 from ...conf import get_settings
-from ...views import declared_views
+from ...views import declared_views, describe_views
 
 # Options that libpq and the JDBC driver spell alike.
 SHARED_OPTIONS = ["options", "sslmode", "sslrootcert", "sslcert", "sslkey"]
 
 
 class Command(BaseCommand):  # type: ignore[misc]
-    help = "Print the declared views as a views file, install them, or run `fencecache postgres check`."
+    help = "Print, install or check the declared views. `prune` uninstalls those of other releases."
 
     def add_arguments(self, parser: ArgumentParser) -> None:
         parser.add_argument("--program", default="fencecache", help="The path of the command `fencecache`.")
-        parser.add_argument("action", choices=["views", "install", "check"])
+        parser.add_argument("action", choices=["views", "install", "check", "prune"])
         parser.add_argument("options", nargs=REMAINDER, help="Further options of that command, such as --failover.")
 
     def handle(self, *_: Any, action: str, program: str, options: list[str], **__: Any) -> None:
         if not declared_views:
             raise CommandError("no view is declared; declare them in an installed application's cache_views.py")
-        views = {"views": {name: view.describe_view() for name, view in declared_views.items()}}
+        views = describe_views()
         if action == "views":
-            self.stdout.write(json.dumps(views, indent=2))
+            self.stdout.write(json.dumps({"views": views}, indent=2))
             return
-        database = connections[get_settings().database].settings_dict
-        environment = os.environ | ({"PGPASSWORD": database["PASSWORD"]} if database["PASSWORD"] else {})
-        with tempfile.TemporaryDirectory() as directory:
-            views_file = Path(directory, "views.json")
-            views_file.write_text(json.dumps(views))
-            command = [program, "postgres", action, "--url", format_jdbc_url(database)]
-            if action == "install":
-                command += ["--views", str(views_file)]
-            try:
-                status = subprocess.run([*command, *options], env=environment, check=False).returncode
-            except FileNotFoundError as error:
-                raise CommandError(
-                    f"program={program} was not found; add it to PATH, or pass --program before `{action}`"
-                ) from error
-        if status != 0:
-            raise CommandError(f"`fencecache postgres {action}` exited with status={status}", returncode=status)
+        if action == "install":
+            with tempfile.TemporaryDirectory() as directory:
+                views_file = Path(directory, "views.json")
+                views_file.write_text(json.dumps({"views": views}))
+                run_program(program, "install", ["--views", str(views_file), *options])
+        installed_names = list_installed_views()
+        other_names = sorted(installed_names - views.keys())
+        outdated_names = [name for name in other_names if name.partition("@")[0] in declared_views]
+        for name in other_names:
+            if name in outdated_names:
+                self.stderr.write(f"view={name} is another release's; `prune` uninstalls it")
+            elif "@" in name:
+                self.stderr.write(f"view={name} has no class in this project; `prune --view {name}` uninstalls it")
+        if action == "install":
+            return
+        if missing_names := sorted(views.keys() - installed_names):
+            raise CommandError(f"views={missing_names} are not installed; run `manage.py fencecache install`")
+        if action == "check":
+            run_program(program, "check", options)
+        elif outdated_names or set(options) - {"--dry-run"}:
+            run_program(program, "uninstall", [*(f"--view={name}" for name in outdated_names), *options])
 
 
-def format_jdbc_url(database: dict[str, Any]) -> str:
-    host = database["HOST"]
+def list_installed_views() -> set[str]:
+    with connections[get_settings().database].cursor() as cursor:
+        cursor.execute("SELECT to_regclass('fencecache.cached_table')")
+        if cursor.fetchone()[0] is None:
+            return set()
+        cursor.execute(
+            "SELECT left(key_prefix, -1) FROM fencecache.cached_table WHERE definition::json ->> 'kind' = 'view'")
+        return {name for name, in cursor.fetchall()}
+
+
+def run_program(program: str, action: str, options: list[str]) -> None:
+    connection = connections[get_settings().database]
+    # The driver has resolved the environment, a service file and a password file.
+    connection.ensure_connection()
+    server = connection.connection.info
+    environment = os.environ | ({"PGPASSWORD": server.password} if server.password else {})
+    command = [program, "postgres", action, "--url", format_jdbc_url(server, connection.settings_dict["OPTIONS"])]
+    try:
+        status = subprocess.run([*command, *options], env=environment, check=False).returncode
+    except FileNotFoundError as error:
+        raise CommandError(
+            f"program={program} was not found; add it to PATH, or pass --program before the action") from error
+    if status != 0:
+        raise CommandError(f"`fencecache postgres {action}` exited with status={status}", returncode=status)
+
+
+def format_jdbc_url(server: Any, options: dict[str, Any]) -> str:
     # JDBC has no Unix sockets.
-    if not host or host.startswith("/"):
-        host = "localhost"
-    parameters = {"user": database["USER"]} | {name: database["OPTIONS"].get(name) for name in SHARED_OPTIONS}
+    host = "localhost" if server.host.startswith(("/", "@")) else server.host
+    parameters = {"user": server.user} | {name: options.get(name) for name in SHARED_OPTIONS}
+    if role := options.get("assume_role"):
+        escaped_role = re.sub(r"[\s\\]", r"\\\g<0>", role)
+        parameters["options"] = f"{parameters['options'] or ''} -c role={escaped_role}"
     query = urlencode({name: value for name, value in parameters.items() if value})
     address = f"[{host}]" if ":" in host else host
-    return f"jdbc:postgresql://{address}:{database['PORT'] or 5432}/{quote(database['NAME'], safe='')}?{query}"
+    return f"jdbc:postgresql://{address}:{server.port}/{quote(server.dbname, safe='')}?{query}"
