@@ -424,6 +424,8 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
       pollStartNanos = context.getClock().readNanos();
       executor.submitTask(
           this::fetchStatus,
+          // Rounds resume only after it. A standby's polls would hold a pooler's connection.
+          /* isProbeTask= */ !executor.isBehindPooler(),
           this::applyStatus,
           exception -> {
             handleFailure(exception);

@@ -53,7 +53,7 @@ public final class SqlExecutor implements AutoCloseable {
     T run(Connection connection) throws SQLException;
   }
 
-  private record IdleConnection(Connection connection, long idleSinceNanos) {}
+  private record IdleConnection(Connection connection, long idleSinceNanos, boolean isOutdated) {}
 
   private final JdbcUrl url;
   private final Duration timeout;
@@ -76,6 +76,8 @@ public final class SqlExecutor implements AutoCloseable {
 
   private final AtomicReference<@Nullable PoolerReservation> idleReservation =
       new AtomicReference<>();
+  private final AtomicReference<@Nullable IdleConnection> idleProbeConnection =
+      new AtomicReference<>();
   private volatile boolean isPooling = true;
   private volatile boolean isBehindPooler;
 
@@ -91,6 +93,11 @@ public final class SqlExecutor implements AutoCloseable {
     return url;
   }
 
+  /** Returns whether the latest login has reached a pooler. */
+  public boolean isBehindPooler() {
+    return isBehindPooler;
+  }
+
   /** Runs {@code task}, then one of the handlers on the event loop, unless closed by then. */
   public <T> void submitTask(
       Task<T> task, Consumer<T> successHandler, Consumer<SQLException> failureHandler) {
@@ -100,8 +107,9 @@ public final class SqlExecutor implements AutoCloseable {
   /**
    * Like the other form.
    *
-   * @param isProbeTask whether the task recurs and probes depend on it. Behind a pooler, such tasks
-   *     share one {@link PoolerReservation}, so they should not overlap.
+   * @param isProbeTask whether the task recurs and probes depend on it. Such tasks share a
+   *     connection that no other task takes or closes, because the server may grant no new one.
+   *     Behind a pooler it is a {@link PoolerReservation}. They should not overlap.
    */
   public <T> void submitTask(
       Task<T> task,
@@ -114,11 +122,7 @@ public final class SqlExecutor implements AutoCloseable {
               new TaskDeadline(timeout, connection -> abandonTask(connection, failureHandler));
           Runnable completion;
           try {
-            T result =
-                runTask(
-                    task,
-                    isProbeTask && isBehindPooler && poolSizeCheck.allowsReservation(),
-                    deadline);
+            T result = runTask(task, isProbeTask, deadline);
             completion = () -> successHandler.accept(result);
           } catch (SQLException e) {
             completion = () -> failureHandler.accept(e);
@@ -198,6 +202,8 @@ public final class SqlExecutor implements AutoCloseable {
 
   private void abortConnection(Connection connection) {
     idleConnections.removeIf(idle -> idle.connection.equals(connection));
+    idleProbeConnection.updateAndGet(
+        idle -> idle != null && idle.connection.equals(connection) ? null : idle);
     openedAtNanosByConnection.remove(connection);
     nameCheck.removeSession(connection);
     settingsCheck.removeSession(connection);
@@ -208,14 +214,19 @@ public final class SqlExecutor implements AutoCloseable {
     }
   }
 
-  private <T> T runTask(Task<T> task, boolean reservesServer, TaskDeadline deadline)
+  private <T> T runTask(Task<T> task, boolean isProbeTask, TaskDeadline deadline)
       throws SQLException {
+    long startNanos = System.nanoTime();
     closeUnusedReservation();
+    boolean reservesServer = isProbeTask && isBehindPooler && poolSizeCheck.allowsReservation();
     PoolerReservation reservation = reservesServer ? idleReservation.getAndSet(null) : null;
-    Connection connection = reservation == null ? acquireConnection() : reservation.getConnection();
+    Connection connection =
+        reservation != null
+            ? reservation.getConnection()
+            : isProbeTask ? acquireProbeConnection() : acquireConnection();
     if (!deadline.tryStart(connection)) {
       // The next task uses it, so a server with slow logins is still reached.
-      releaseConnection(connection, reservation, true);
+      releaseConnection(connection, reservation, isProbeTask, /* isOutdated= */ false);
       throw createTimeoutException(false);
     }
     if (reservesServer && reservation == null) {
@@ -235,21 +246,56 @@ public final class SqlExecutor implements AutoCloseable {
       isReusable = tryRollback(connection);
       throw e;
     } finally {
-      releaseConnection(
-          connection, reservation, deadline.tryCancel() && isReusable && hasCurrentSettings);
+      if (!deadline.tryCancel()) {
+        // The network may have dropped the others too, unless they have answered meanwhile.
+        closeConnection(connection);
+        closeConnectionsIdleSince(startNanos);
+      } else if (isReusable) {
+        releaseConnection(connection, reservation, isProbeTask, !hasCurrentSettings);
+      } else {
+        // What broke one connection, such as a server restart, usually broke the others.
+        closeConnection(connection);
+        closeIdleConnections();
+      }
     }
   }
 
+  /** {@code isOutdated} is whether the session should be replaced for its login settings. */
   private void releaseConnection(
-      Connection connection, @Nullable PoolerReservation reservation, boolean isReusable) {
-    if (reservation == null || !isReusable) {
-      idleConnections.addFirst(new IdleConnection(connection, System.nanoTime()));
-    } else if (!idleReservation.compareAndSet(null, reservation)) {
-      closeConnection(connection);
+      Connection connection,
+      @Nullable PoolerReservation reservation,
+      boolean isProbeTask,
+      boolean isOutdated) {
+    var idle = new IdleConnection(connection, System.nanoTime(), isOutdated);
+    if (reservation != null && !isOutdated) {
+      if (!idleReservation.compareAndSet(null, reservation)) {
+        closeConnection(connection);
+      }
+    } else if (!isProbeTask || isBehindPooler || !idleProbeConnection.compareAndSet(null, idle)) {
+      idleConnections.addFirst(idle);
     }
-    // What broke one connection, such as a server restart, usually broke the others.
-    if (!isReusable || !isPooling) {
+    if (isOutdated || !isPooling) {
       closeIdleConnections();
+    }
+  }
+
+  /** Gives up an outdated session only once it has another. */
+  private Connection acquireProbeConnection() throws SQLException {
+    IdleConnection idle = idleProbeConnection.getAndSet(null);
+    if (idle == null) {
+      return acquireConnection();
+    } else if (!idle.isOutdated) {
+      return idle.connection;
+    }
+    try {
+      Connection replacement = acquireConnection();
+      closeConnection(idle.connection);
+      return replacement;
+    } catch (SQLException e) {
+      LOGGER.debug("Replacing the probes' session on instance={} failed", url, e);
+      // The next check of its settings tries again.
+      settingsCheck.recordFailure(idle.connection);
+      return idle.connection;
     }
   }
 
@@ -302,8 +348,21 @@ public final class SqlExecutor implements AutoCloseable {
     }
   }
 
+  private void closeConnectionsIdleSince(long limitNanos) {
+    for (IdleConnection idle : idleConnections) {
+      if (idle.idleSinceNanos - limitNanos < 0 && idleConnections.remove(idle)) {
+        closeConnection(idle.connection);
+      }
+    }
+  }
+
+  /** Keeps the connection of the probe tasks while the executor is pooling. */
   private void closeIdleConnections() {
     closeUnusedReservation();
+    IdleConnection probeConnection = isPooling ? null : idleProbeConnection.getAndSet(null);
+    if (probeConnection != null) {
+      closeConnection(probeConnection.connection);
+    }
     for (IdleConnection idle; (idle = idleConnections.pollFirst()) != null; ) {
       closeConnection(idle.connection);
     }
