@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class BulkWriter implements AutoCloseable {
   private static final Duration SOCKET_TIMEOUT = Duration.ofMinutes(1);
 
+  /** A suspended caller keeps its row locks this long. It reads the next rows in this time. */
+  private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(30);
+
   /** The lock timeout is below the default deadlock_timeout, so the application's writers win. */
   private static final String APPLY_SQL =
       """
@@ -201,6 +204,7 @@ public final class BulkWriter implements AutoCloseable {
     if (connection.getAutoCommit()) {
       guard.checkNewCommit(connection);
       connection.setAutoCommit(false);
+      Sql.limitIdleTime(connection, MAX_IDLE_TIME);
     }
   }
 

@@ -97,6 +97,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private final CommitQueue reservedCommitQueue;
 
   private final LogCleaner cleaner;
+  private final SessionCleaner sessionCleaner;
   private final ListingMaintainer listingMaintainer;
   private final PermitDrawer permitDrawer;
   private final TableMonitor tableMonitor;
@@ -144,6 +145,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
         new CommitQueue(context, executor, catalogCache, settings.requestRetention());
     tableMetrics = new TableMetrics(context, executor, catalogCache);
     tableMonitor = new TableMonitor(context, executor);
+    sessionCleaner = new SessionCleaner(executor);
     permitDrawer = new PermitDrawer(executor, sequencer);
     cleaner = new LogCleaner(executor, catalogCache, settings);
   }
@@ -616,6 +618,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private void startCleanup() {
     if (machine.isWritable()) {
       cleaner.startCleanup(sequencer.getLog());
+      sessionCleaner.startCleanup();
       tableMetrics.measureOutbox();
     }
   }

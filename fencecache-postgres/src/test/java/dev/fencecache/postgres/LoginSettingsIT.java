@@ -26,10 +26,10 @@ class LoginSettingsIT extends PostgresFixture {
     runSql("ALTER " + change);
     runSql(
         "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity"
-            + " WHERE application_name = 'fencecache' AND pid <> pg_backend_pid()");
+            + " WHERE application_name = 'fencecache-origin' AND pid <> pg_backend_pid()");
     String sessionQuery =
         "SELECT count(*) FROM pg_stat_activity"
-            + " WHERE application_name = 'fencecache' AND pid <> pg_backend_pid()";
+            + " WHERE application_name = 'fencecache-origin' AND pid <> pg_backend_pid()";
     TestOrigin.waitUntil(() -> queryLong(connection, sessionQuery + " AND query = 'ROLLBACK'") > 0);
 
     runSql("ALTER " + remedy);

@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SynchronousCommitIT extends PostgresFixture {
   private static final String WAITING_BACKENDS =
       """
-       FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name = 'fencecache'
+       FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name = 'fencecache-origin'
         AND pid NOT IN (SELECT pid FROM pg_locks WHERE relation = 'fencecache.replication_barrier'::regclass)
       """;
   private static final String WAITING_BARRIERS = WAITING_BACKENDS.replace("NOT IN", "IN");

@@ -16,6 +16,10 @@ import org.postgresql.util.PGPropertyUtil;
 
 /** The address and credentials of one PostgreSQL instance. Its string form has no credentials. */
 public final class JdbcUrl {
+  /** Starts the {@code application_name} of the origins' sessions, and of no command's. */
+  public static final String ORIGIN_NAME = "fencecache-origin";
+
+  private static final String DEFAULT_NAME = "fencecache";
   private static final int CONNECT_TIMEOUT_SECONDS = 2;
   private static final List<Logger> PARSER_LOGGERS =
       List.of(
@@ -76,7 +80,20 @@ public final class JdbcUrl {
    * @param socketTimeout the longest wait for a reply; zero for no limit
    */
   public Connection openConnection(Duration socketTimeout) throws SQLException {
+    return openConnection(readAllowedParameters(), socketTimeout);
+  }
+
+  /** Like {@link #openConnection}, with {@link #ORIGIN_NAME} before the URL's own name. */
+  Connection openOriginConnection(Duration socketTimeout) throws SQLException {
     Properties properties = readAllowedParameters();
+    String name = PGProperty.APPLICATION_NAME.getOrDefault(properties);
+    PGProperty.APPLICATION_NAME.set(
+        properties, DEFAULT_NAME.equals(name) ? ORIGIN_NAME : ORIGIN_NAME + " " + name);
+    return openConnection(properties, socketTimeout);
+  }
+
+  private static Connection openConnection(Properties properties, Duration socketTimeout)
+      throws SQLException {
     boolean hasPrepareThreshold =
         properties.putIfAbsent(PGProperty.PREPARE_THRESHOLD.getName(), "0") != null;
     // With a negative threshold, the driver waits for the server between a transaction's
@@ -100,7 +117,7 @@ public final class JdbcUrl {
   /** Reads the password file and the service file again, so that a password can be rotated. */
   private Properties readAllowedParameters() throws SQLException {
     var defaults = new Properties();
-    PGProperty.APPLICATION_NAME.set(defaults, "fencecache");
+    PGProperty.APPLICATION_NAME.set(defaults, DEFAULT_NAME);
     PGProperty.PASSWORD.set(defaults, System.getenv("PGPASSWORD"));
     Properties properties = Driver.parseURL(url, defaults);
     if (properties == null) {

@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -46,7 +47,7 @@ public final class Sql {
    * Without a cancellation before the socket timeout, such backends would use up {@code
    * max_connections}.
    */
-  private static final int REPLICATION_TIMEOUT_SECONDS = 10;
+  public static final int REPLICATION_TIMEOUT_SECONDS = 10;
 
   private Sql() {}
 
@@ -191,6 +192,17 @@ public final class Sql {
   /** Returns the start of {@link #wrapInTransaction}, for a transaction of several round trips. */
   public static String beginTransaction(String... settings) {
     return createBeginning("READ COMMITTED", settings);
+  }
+
+  /**
+   * Makes the server end the open transaction, and so release its locks, once its client has sent
+   * no statement for {@code timeout} or has stopped receiving.
+   */
+  public static void limitIdleTime(Connection connection, Duration timeout) throws SQLException {
+    runStatements(
+        connection,
+        "SET LOCAL idle_in_transaction_session_timeout = %1$d; SET LOCAL tcp_user_timeout = %1$d"
+            .formatted(timeout.toMillis()));
   }
 
   private static String createTransaction(

@@ -307,7 +307,7 @@ public final class SqlExecutor implements AutoCloseable {
       closeConnection(idle.connection);
     }
     List<String> earlierSettings = settingsCheck.getLatestSettings();
-    Connection connection = url.openConnection(timeout);
+    Connection connection = url.openOriginConnection(timeout);
     openedAtNanosByConnection.put(connection, context.getClock().readNanos());
     try {
       List<Row> rows =

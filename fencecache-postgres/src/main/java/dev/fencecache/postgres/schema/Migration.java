@@ -6,6 +6,7 @@ import dev.fencecache.postgres.jdbc.SqlExecutor;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
@@ -14,6 +15,9 @@ import org.postgresql.util.ServerErrorMessage;
 public final class Migration {
   private static final String BEGIN_SQL =
       "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = '2s';\n";
+
+  /** A suspended command keeps its table locks this long. It plans between its statements. */
+  private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(10);
 
   /** The source of the error for a transaction command, whose SQLSTATE others share. */
   private static final String EXECUTE_ROUTINE = "exec_stmt_dynexecute";
@@ -46,7 +50,9 @@ public final class Migration {
     }
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
-      statement.execute(formatPrelude(statements));
+      statement.execute(BEGIN_SQL);
+      Sql.limitIdleTime(connection, MAX_IDLE_TIME);
+      statement.execute(formatBlock(statements));
     } catch (PSQLException e) {
       ServerErrorMessage message = e.getServerErrorMessage();
       if (message == null || !EXECUTE_ROUTINE.equals(message.getRoutine())) {
@@ -65,8 +71,12 @@ public final class Migration {
    * would end the transaction. Deferred triggers run before the script changes {@code search_path}.
    */
   public static String formatPrelude(String statements) {
+    return BEGIN_SQL + formatBlock(statements);
+  }
+
+  private static String formatBlock(String statements) {
     String block = "BEGIN EXECUTE " + Scripts.quoteBody("\n" + statements + "\n") + "; END";
-    return BEGIN_SQL + "DO " + Scripts.quoteBody(block) + ";\nSET CONSTRAINTS ALL IMMEDIATE;\n";
+    return "DO " + Scripts.quoteBody(block) + ";\nSET CONSTRAINTS ALL IMMEDIATE;\n";
   }
 
   /** Returns the definitions whose tables or types this transaction has altered. */

@@ -1,0 +1,97 @@
+package dev.fencecache.postgres;
+
+import static dev.fencecache.postgres.TestOrigin.createWrite;
+import static dev.fencecache.postgres.TestOrigin.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.postgres.jdbc.JdbcUrl;
+import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.schema.Migration;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+
+/** The locks of an origin or a command end although it has stopped. */
+class AbandonedSessionIT extends PostgresFixture {
+  private static final String WAITER_QUERY =
+      "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+
+  @BeforeEach
+  void installProduct() throws SQLException {
+    installTable("product");
+  }
+
+  @AfterEach
+  void resetSettings() {
+    server.changeSetting("synchronous_standby_names", "");
+  }
+
+  @Test
+  void endsOnlyOriginsWaitForStandby() throws Exception {
+    server.changeSetting("synchronous_standby_names", "absent");
+    Connection application = openSessionAs("shop");
+    waitUntil(() -> startUpdate(application, 1));
+    assertThat(startUpdate(openSessionAs(JdbcUrl.ORIGIN_NAME), 2)).isTrue();
+
+    startPrimaryOrigin();
+
+    waitUntil(() -> queryLong(connection, "SELECT price FROM product WHERE id = 2") == 0);
+    assertThat(queryLong(connection, WAITER_QUERY + " AND application_name = 'shop'")).isOne();
+  }
+
+  @Test
+  void endsOnlyOriginsTransactionThatWaitsForInput() throws SQLException {
+    for (String name : List.of("shop", JdbcUrl.ORIGIN_NAME)) {
+      Connection session = openSessionAs(name);
+      Sql.runStatements(
+          session,
+          "BEGIN; UPDATE product SET price = 0 WHERE id = " + (name.equals("shop") ? 1 : 2));
+      // No timeout applies to an active statement that waits for its client.
+      session.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY product FROM STDIN");
+    }
+    String query =
+        "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND wait_event = 'ClientRead'";
+    waitUntil(() -> queryLong(connection, query) == 2);
+
+    assertThat(SessionCleaner.interruptSessions(connection, Duration.ofHours(1))).isEmpty();
+    assertThat(SessionCleaner.interruptSessions(connection, Duration.ZERO)).hasSize(1);
+
+    runSql("UPDATE product SET price = 1 WHERE id = 2");
+    assertThat(queryLong(connection, query + " AND application_name = 'shop'")).isOne();
+  }
+
+  @Test
+  void limitsIdleTimeOfImportAndMigration() throws SQLException {
+    runSql(
+        "ALTER TABLE product ADD CHECK (id < 3 OR current_setting('idle_in_transaction_session_timeout') <> '0')");
+    var guard = createGuard(List.of(createInstance(PRIMARY_ID, server)));
+    try (var writer = new BulkWriter(guard, Duration.ofMinutes(1))) {
+      assertThat(writer.addWrites(List.of(createWrite("product:3", "{}")))).isNull();
+    }
+
+    assertThat(Migration.planAfter(openSession(), "INSERT INTO product VALUES (4)", _ -> "planned"))
+        .isEqualTo("planned");
+  }
+
+  private Connection openSessionAs(String applicationName) throws SQLException {
+    var url = new JdbcUrl(server.getUrl() + "&ApplicationName=" + applicationName);
+    return registerResource(url.openConnection(Duration.ZERO));
+  }
+
+  /** Returns once the update waits for a standby, and then true, or has ended. */
+  private boolean startUpdate(Connection session, int id) {
+    long waiterCount = queryLong(connection, WAITER_QUERY);
+    var update =
+        new FutureTask<>(
+            () -> Sql.runStatements(session, "UPDATE product SET price = 0 WHERE id = " + id));
+    Thread.startVirtualThread(update);
+    waitUntil(() -> update.isDone() || queryLong(connection, WAITER_QUERY) > waiterCount);
+    return !update.isDone();
+  }
+}
