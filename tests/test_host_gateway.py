@@ -196,6 +196,17 @@ def test_port_accepts_both_values_of_a_rotating_credential(gateways: Gateways) -
         assert redis.Redis(host="127.0.0.1", port=resp_port, password=password).get("product:1") is None
 
 
+def test_directories_admit_the_group_whatever_the_umask_is(gateways: Gateways) -> None:
+    previous_umask = os.umask(0o077)
+    try:
+        gateways.start_serving("parent/a")
+    finally:
+        os.umask(previous_umask)
+
+    for name in ["parent", "parent/a"]:
+        assert stat.S_IMODE((gateways.directory / name).stat().st_mode) == 0o755
+
+
 def test_failed_start_names_its_cause_and_changes_nothing(gateways: Gateways) -> None:
     gateways.start_serving("a")
     (gateways.directory / "file").mkdir()

@@ -61,11 +61,7 @@ final class SocketDirectory implements AutoCloseable {
       checkSocketFile(getSocketFile(protocol));
     }
     group = config.group() == null ? null : findGroup(config.group());
-    if (!Files.isDirectory(directory)) {
-      // The sockets' own mode decides who connects, whatever the umask is.
-      Files.setPosixFilePermissions(
-          Files.createDirectories(directory), PosixFilePermissions.fromString("rwxr-xr-x"));
-    }
+    createDirectory(directory);
     lockFile =
         FileChannel.open(
             directory.resolve("gateway.lock"),
@@ -164,6 +160,15 @@ final class SocketDirectory implements AutoCloseable {
       return lockFile.tryLock() != null;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The sockets' own mode decides who connects, whatever the umask is. */
+  private static void createDirectory(Path path) throws IOException {
+    if (!Files.isDirectory(path)) {
+      createDirectory(path.resolveSibling(""));
+      Files.setPosixFilePermissions(
+          Files.createDirectories(path), PosixFilePermissions.fromString("rwxr-xr-x"));
     }
   }
 
