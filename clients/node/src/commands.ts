@@ -1,8 +1,10 @@
 import { setTimeout as sleep } from "node:timers/promises";
-import { isInteger, parse } from "lossless-json";
-import type { Command, Reply } from "./connection.js";
-import { IndeterminateError, OverloadedError, UnavailableError } from "./errors.js";
+import { isInteger, parse, type ParseOptions } from "lossless-json";
+import { checkOutcome, type Command, type Reply } from "./connection.js";
+import { HistoryChangedError, IndeterminateError, OverloadedError, UnavailableError } from "./errors.js";
+import type { RowReply } from "./freshness.js";
 import { formatKey, type KeyPart } from "./keys.js";
+import type { ValueOutcome } from "./read-batch.js";
 
 /** An answer. An absent row has the value null and the version 0. */
 export interface Row {
@@ -25,13 +27,15 @@ export interface View<Key extends KeyPart[], Value> {
 }
 
 const RESEND_DELAY_MS = 100;
+/** A `json` column can repeat a member's name. As in PostgreSQL and `JSON.parse`, the last value counts. */
+const PARSE_OPTIONS: ParseOptions = { parseNumber, onDuplicateKey: ({ newValue }) => newValue };
 
 /** The calls of a client and of a session. */
 export abstract class Commands {
   protected constructor(protected readonly commitTimeoutMs: number) {}
 
   protected abstract readValues(keys: string[]): Promise<(Buffer | null)[]>;
-  protected abstract runRead(command: Command): Promise<Reply>;
+  protected abstract readRows(commands: Command[]): Promise<(RowReply | Error)[]>;
   protected abstract drawPermit(): Promise<Reply>;
   protected abstract runCommit(command: Command): Promise<Reply>;
 
@@ -70,7 +74,7 @@ export abstract class Commands {
     if (primary) {
       command.push("PRIMARY");
     }
-    const [value, version, ageMs] = (await this.runRead(command)) as [Buffer | null, string, string];
+    const [value, version, ageMs] = checkOutcome((await this.readRows([command]))[0]);
     return { value, version: BigInt(version), ageMs: Number(ageMs) };
   }
 
@@ -95,6 +99,9 @@ export abstract class Commands {
         permit ??= String(await this.drawPermit());
         return ((await this.runCommit(["DB.COMMIT", permit, ...operands])) as string[]).map(BigInt);
       } catch (error) {
+        if (error instanceof HistoryChangedError) {
+          error.permit = permit;
+        }
         const isRefused = error instanceof OverloadedError;
         if (!(isRefused || error instanceof IndeterminateError || error instanceof UnavailableError)) {
           throw error;
@@ -109,6 +116,11 @@ export abstract class Commands {
       }
     }
   }
+
+  protected async readValuesWithAges(keys: string[]): Promise<ValueOutcome[]> {
+    const outcomes = await this.readRows(keys.map((key) => ["DB.GET", key]));
+    return outcomes.map((outcome) => (outcome instanceof Error ? outcome : outcome[0]));
+  }
 }
 
 function listOperands(write: Write): (string | Buffer)[] {
@@ -120,7 +132,7 @@ function listOperands(write: Write): (string | Buffer)[] {
 }
 
 function parseJson<Value>(value: Buffer | null): Value | null {
-  return value === null ? null : (parse(value.toString(), null, parseNumber) as Value);
+  return value === null ? null : (parse(value.toString(), null, PARSE_OPTIONS) as Value);
 }
 
 function parseNumber(text: string): number | bigint {

@@ -1,9 +1,12 @@
 import { Redis, type RedisOptions } from "ioredis";
 import * as errors from "./errors.js";
+import { joinKeyPrefixes } from "./keys.js";
+import { type CommandGroup, SocketPool } from "./socket-pool.js";
 
 export type Command = [name: string, ...operands: (string | Buffer)[]];
 /** Integers arrive as text, because versions have 64 bits. */
 export type Reply = Buffer | string | null | Reply[];
+export type Outcome = Reply | errors.FenceCacheError;
 
 const ERROR_TYPES = new Map<string, typeof errors.FenceCacheError>([
   ["BADTOKEN", errors.InvalidTokenError],
@@ -22,61 +25,48 @@ const MAX_RECONNECT_DELAY_MS = 500;
 const SLOW_COMMANDS = new Set(["DB.COMMIT", "DB.PERMIT", "DB.SYNC"]);
 const MAX_SLOW_SOCKET_COUNT = 16;
 
-interface Socket {
-  redis: Redis;
-  pendingCount: number;
-}
-
-/** A socket for reads, and further ones for slow commands. Each is opened on first use, and again after a failure. */
+/** Sends commands to a gateway over a pool of sockets. */
 export class Connection {
-  readonly #readSocket: Socket;
-  readonly #slowSockets: Socket[] = [];
+  readonly #sockets = new SocketPool(() => this.#createRedis());
+  #isClosed = false;
 
   constructor(
     private readonly url: string,
     private readonly options: RedisOptions,
-  ) {
-    this.#readSocket = this.#createSocket();
-  }
+  ) {}
 
   /**
    * Sends the commands on one socket, and returns a reply or an error for each. After a disconnect, ioredis resends
    * all of them or none.
    */
-  async sendCommands(commands: Command[]): Promise<(Reply | errors.FenceCacheError)[]> {
-    const socket = SLOW_COMMANDS.has(commands[0][0]) ? this.#selectSlowSocket() : this.#readSocket;
-    const pipeline = socket.redis.pipeline();
-    for (const [name, ...operands] of commands) {
-      pipeline.callBuffer(name, ...operands);
+  async sendCommands(commands: Command[]): Promise<Outcome[]> {
+    if (this.#isClosed) {
+      throw new errors.UnavailableError("the client is closed");
     }
-    socket.pendingCount++;
+    const socket = this.#sockets.acquireSocket(selectGroup(commands));
     try {
+      const pipeline = socket.redis.pipeline();
+      for (const [name, ...operands] of commands) {
+        pipeline.callBuffer(name, ...operands);
+      }
       const results = (await pipeline.exec()) ?? [];
+      socket.hasFailed ||= results.some(([error]) => error && !isReplyError(error));
       return results.map(([error, reply]) => (error ? translateError(error, socket.redis) : (reply as Reply)));
     } finally {
-      socket.pendingCount--;
+      this.#sockets.releaseSocket(socket);
     }
   }
 
   async runCommand(command: Command): Promise<Reply> {
-    return checkReply((await this.sendCommands([command]))[0]);
+    return checkOutcome((await this.sendCommands([command]))[0]);
   }
 
   close(): void {
-    for (const { redis } of [this.#readSocket, ...this.#slowSockets]) {
-      redis.disconnect();
-    }
+    this.#isClosed = true;
+    this.#sockets.close();
   }
 
-  #selectSlowSocket(): Socket {
-    const sockets = this.#slowSockets;
-    if (sockets.length < MAX_SLOW_SOCKET_COUNT && sockets.every(({ pendingCount }) => pendingCount > 0)) {
-      sockets.push(this.#createSocket());
-    }
-    return sockets.reduce((best, socket) => (socket.pendingCount < best.pendingCount ? socket : best));
-  }
-
-  #createSocket(): Socket {
+  #createRedis(): Redis {
     const redis = new Redis(this.url.replace(/^unix:\/\//, ""), {
       commandTimeout: TIMEOUT_MS,
       socketTimeout: TIMEOUT_MS,
@@ -89,19 +79,39 @@ export class Connection {
     });
     // Each failure also rejects the calls that it affects.
     redis.on("error", () => {});
-    return { redis, pendingCount: 0 };
+    return redis;
   }
 }
 
-export function checkReply(reply: Reply | errors.FenceCacheError): Reply {
-  if (reply instanceof errors.FenceCacheError) {
-    throw reply;
+export function checkOutcome<Value>(outcome: Value | Error): Value {
+  if (outcome instanceof Error) {
+    throw outcome;
   }
-  return reply;
+  return outcome;
+}
+
+/** Groups pipelines by the tables and views that they use, and by whether they wait for the primary. */
+function selectGroup(commands: Command[]): CommandGroup {
+  const keys = commands.flatMap(listKeys);
+  const slowCommand = commands.find(([name]) => SLOW_COMMANDS.has(name));
+  return slowCommand === undefined
+    ? { name: joinKeyPrefixes(keys), maxSocketCount: 1 }
+    : { name: `${slowCommand[0]} ${joinKeyPrefixes(keys)}`, maxSocketCount: MAX_SLOW_SOCKET_COUNT };
+}
+
+function listKeys([name, ...operands]: Command): string[] {
+  if (name === "DB.COMMIT") {
+    return operands.filter((_, index) => operands[index - 1] === "PUT" || operands[index - 1] === "DELETE").map(String);
+  }
+  return name === "GET" || name === "DB.GET" ? [String(operands[0])] : [];
+}
+
+function isReplyError(error: Error): boolean {
+  return error.name === "ReplyError";
 }
 
 function translateError(cause: Error, redis: Redis): errors.FenceCacheError {
-  if (cause.name !== "ReplyError") {
+  if (!isReplyError(cause)) {
     // The URL can contain a password.
     const { path, host, port } = redis.options;
     const address = path ?? `${host ?? ""}:${String(port)}`;

@@ -20,7 +20,19 @@ export class UnavailableError extends RefusedError {}
 export class OverloadedError extends RefusedError {}
 
 /** The database has lost commits that the caller may have seen. */
-export class HistoryChangedError extends RefusedError {}
+export class HistoryChangedError extends FenceCacheError {
+  /** Present if the error ended a commit, which may have taken effect. */
+  permit?: string;
+
+  /** As for a RefusedError, but only a read is safe to repeat. */
+  get status(): number {
+    return this.permit === undefined ? 503 : 500;
+  }
+
+  get headers(): Record<string, string> {
+    return this.permit === undefined ? { "Retry-After": "1" } : {};
+  }
+}
 
 /** The commit may have taken effect, or still may. Repeating it with `permit` is safe. */
 export class IndeterminateError extends FenceCacheError {

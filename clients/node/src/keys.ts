@@ -17,3 +17,8 @@ function formatPart(part: KeyPart): string {
   }
   throw new TypeError(`key part=${String(part)} must be a string, safe integer, bigint, boolean or Date`);
 }
+
+/** Returns one text for all lists of keys of the same tables and views. */
+export function joinKeyPrefixes(keys: string[]): string {
+  return [...new Set(keys.map((key) => key.slice(0, key.indexOf(":") + 1)))].sort().join("");
+}

@@ -1,32 +1,36 @@
-type Values = (Buffer | null)[];
-type Outcome = Buffer | null | Error;
+import { checkOutcome } from "./connection.js";
+
+export type ValueOutcome = Buffer | null | Error;
+
+interface Batch {
+  keys: string[];
+  outcomes: Promise<ValueOutcome[]>;
+}
 
 /** Sends the reads that are started in one turn of the event loop together. Each fails only for its own keys. */
 export class ReadBatcher {
-  #batch?: { keys: string[]; outcomes: Promise<Outcome[]> };
+  readonly #batches = new Map<string, Batch>();
 
-  constructor(private readonly readKeys: (keys: string[]) => Promise<Outcome[]>) {}
+  constructor(private readonly readKeys: (keys: string[]) => Promise<ValueOutcome[]>) {}
 
-  async readValues(keys: string[]): Promise<Values> {
-    const batch = (this.#batch ??= this.#openBatch());
+  /** Only reads with the same `batchName` wait for each other. */
+  async readValues(keys: string[], batchName = ""): Promise<(Buffer | null)[]> {
+    const batch = this.#batches.get(batchName) ?? this.#openBatch(batchName);
     const start = batch.keys.length;
     for (const key of keys) {
       batch.keys.push(key);
     }
-    return (await batch.outcomes).slice(start, start + keys.length).map((outcome) => {
-      if (outcome instanceof Error) {
-        throw outcome;
-      }
-      return outcome;
-    });
+    return (await batch.outcomes).slice(start, start + keys.length).map(checkOutcome);
   }
 
-  #openBatch(): { keys: string[]; outcomes: Promise<Outcome[]> } {
+  #openBatch(batchName: string): Batch {
     const keys: string[] = [];
     const outcomes = Promise.resolve().then(() => {
-      this.#batch = undefined;
+      this.#batches.delete(batchName);
       return this.readKeys(keys);
     });
-    return { keys, outcomes };
+    const batch = { keys, outcomes };
+    this.#batches.set(batchName, batch);
+    return batch;
   }
 }

@@ -1,20 +1,17 @@
 import { Commands } from "./commands.js";
-import { checkReply, type Command, type Connection, type Reply } from "./connection.js";
-import { type FenceCacheError, HistoryChangedError, InvalidTokenError } from "./errors.js";
+import { checkOutcome, type Command, type Connection, type Outcome, type Reply } from "./connection.js";
+import { HistoryChangedError, InvalidTokenError } from "./errors.js";
+import { readFreshRows, type RowReply } from "./freshness.js";
 import { ReadBatcher } from "./read-batch.js";
-
-type Outcome = Reply | FenceCacheError;
 
 /** Reads its own writes and never goes backward, through any gateway. Its round trips run one at a time. */
 export class Session extends Commands {
   #token: string | undefined;
-  /** Whether the session may have made a commit that its token does not cover. */
-  #needsSync = false;
+  // They differ while the session may have made a commit that its token does not cover.
+  #recordedCommitCount = 0;
+  #observedCommitCount = 0;
   #previousCall: Promise<unknown> = Promise.resolve();
-  readonly #batcher = new ReadBatcher(async (keys) => {
-    const outcomes = await this.runCommands(keys.map((key) => ["DB.GET", key]));
-    return outcomes.map((outcome) => (outcome instanceof Error ? outcome : (outcome as [Buffer | null])[0]));
-  });
+  readonly #batcher = new ReadBatcher((keys) => this.readValuesWithAges(keys));
 
   constructor(
     private readonly connection: Connection,
@@ -30,33 +27,43 @@ export class Session extends Commands {
     return this.#token;
   }
 
+  /** Whether the next read probes the primary. If not, `latestToken` covers every recorded commit. */
+  get hasUnobservedCommits(): boolean {
+    return this.#recordedCommitCount !== this.#observedCommitCount;
+  }
+
   /** Makes the session's later reads reflect a completed commit in plain SQL. It makes no call. */
   recordDatabaseCommit(): void {
-    this.#needsSync = true;
+    this.requireProbe();
   }
 
   /** Returns a token for all that the session has written, recorded and read. */
-  async exportToken(): Promise<string> {
-    await this.#previousCall;
-    if (this.#needsSync || this.#token === undefined) {
-      this.#needsSync = true;
-      await this.runCommands([]);
-    }
-    return this.#token as string;
+  exportToken(): Promise<string> {
+    return this.#enqueueCall(async () => {
+      if (this.#token === undefined) {
+        this.requireProbe();
+      }
+      await this.runCall([], false);
+      return this.#token as string;
+    });
   }
 
   /** Continues from the database's current state, after a HistoryChangedError or an InvalidTokenError. */
   discardToken(): void {
     this.#token = undefined;
-    this.#needsSync = true;
+    this.requireProbe();
+  }
+
+  protected requireProbe(): void {
+    this.#recordedCommitCount++;
   }
 
   protected readValues(keys: string[]): Promise<(Buffer | null)[]> {
     return this.#batcher.readValues(keys);
   }
 
-  protected async runRead(command: Command): Promise<Reply> {
-    return checkReply((await this.runCommands([command]))[0]);
+  protected readRows(commands: Command[]): Promise<(RowReply | Error)[]> {
+    return this.#enqueueCall(() => readFreshRows((expired) => this.runCall(expired, false), commands));
   }
 
   protected drawPermit(): Promise<Reply> {
@@ -65,39 +72,44 @@ export class Session extends Commands {
 
   protected runCommit(command: Command): Promise<Reply> {
     return this.#enqueueCall(async () => {
-      const [reply, token] = await this.connection.sendCommands([this.#addToken(command), ["DB.TOKEN"]]);
-      // A commit has succeeded even if its token is unavailable, and one that has failed may still take effect.
-      if (reply instanceof Error || token instanceof Error) {
-        this.#needsSync = true;
-      } else {
-        this.#token = String(token);
+      try {
+        return checkOutcome((await this.runCall([command], true))[0]);
+      } catch (error) {
+        // It may have taken effect.
+        this.requireProbe();
+        throw error;
       }
-      return checkReply(reply);
     });
   }
 
-  /** Runs reads. It fails as a whole if the token or the probe does. */
-  protected runCommands(commands: Command[]): Promise<Outcome[]> {
-    return this.#enqueueCall(async () => {
-      const sync: Command[] = this.#needsSync ? [["DB.SYNC"]] : [];
-      // A commit that is recorded from now on needs another probe.
-      this.#needsSync = false;
-      const calls = [...sync, ...commands].map((command) => this.#addToken(command));
-      const outcomes = await this.connection.sendCommands([...calls, ["DB.TOKEN"]]);
-      const token = outcomes.pop() as Outcome;
-      const failure =
-        [...outcomes.splice(0, sync.length), token].find((outcome) => outcome instanceof Error) ??
-        outcomes.find((outcome) => outcome instanceof InvalidTokenError || outcome instanceof HistoryChangedError);
-      if (failure) {
-        this.#needsSync ||= sync.length > 0;
-        throw failure;
-      }
-      // The connection's token covers the session's only after a command has succeeded with it.
-      if (sync.length > 0 || outcomes.some((outcome) => !(outcome instanceof Error))) {
-        this.#token = String(token);
-      }
-      return outcomes;
-    });
+  /**
+   * Runs every read, commit and export. It fails as a whole if a token or the probe does. A commit is then repeated
+   * under its permit, since only a token that covers it can reveal its loss.
+   */
+  protected async runCall(commands: Command[], isCommit: boolean): Promise<Outcome[]> {
+    const recordedCommitCount = this.#recordedCommitCount;
+    const sync: Command[] = this.hasUnobservedCommits && !isCommit ? [["DB.SYNC"]] : [];
+    if (sync.length + commands.length === 0) {
+      return [];
+    }
+    const pipeline: Command[] = [...[...sync, ...commands].map((command) => this.#addToken(command)), ["DB.TOKEN"]];
+    let outcomes = await this.connection.sendCommands(pipeline);
+    if (outcomes.some((outcome) => outcome instanceof HistoryChangedError)) {
+      // Each socket reports a loss once, whoever uses it, and the leading command takes that report. The error recurs
+      // if the loss affects this session's token.
+      outcomes = (await this.connection.sendCommands([["DB.TOKEN"], ...pipeline])).slice(1);
+    }
+    outcomes.filter(isTokenError).forEach(checkOutcome);
+    outcomes.slice(0, isCommit ? 1 : sync.length).forEach(checkOutcome);
+    const token = checkOutcome(outcomes.pop() as Outcome);
+    // The socket's token covers the session's only after a command has succeeded with it.
+    if (outcomes.some((outcome) => !(outcome instanceof Error))) {
+      this.#token = String(token);
+    }
+    if (sync.length > 0) {
+      this.#observedCommitCount = recordedCommitCount;
+    }
+    return outcomes.slice(sync.length);
   }
 
   #addToken(command: Command): Command {
@@ -109,4 +121,9 @@ export class Session extends Commands {
     this.#previousCall = result.catch(() => {});
     return result;
   }
+}
+
+/** Returns whether `error` means that the session can continue only without its token. */
+export function isTokenError(error: unknown): boolean {
+  return error instanceof InvalidTokenError || error instanceof HistoryChangedError;
 }

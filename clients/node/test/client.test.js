@@ -37,7 +37,7 @@ test("sends concurrent reads together, and fails only the invalid one", async ()
     requests.length = 0;
     const results = await Promise.allSettled([
       reader.getJson("note:batched"),
-      reader.get("unknown:1"),
+      reader.get(`note:${"x".repeat(2000)}`),
       reader.getMany(["note:absent", "note:absent"]),
     ]);
     assert.equal(requests.length, 1);

@@ -4,10 +4,10 @@ import { test } from "node:test";
 import express from "express";
 import { connectClient, saveNote, startProxy, startServer } from "./setup.js";
 
-async function startShop(cache) {
+async function startShop(cache, options) {
   const readText = async (request) =>
     (await cache.getSession(request).getView("note").get(request.params.id))?.text ?? "absent";
-  const app = express().set("env", "test").use(cache.ownEdits()).use(express.text());
+  const app = express().set("env", "test").use(cache.ownEdits(options)).use(express.text());
   app.get("/:id", async (request, response) => response.send(await readText(request)));
   app.options("/discard", (request, response) => {
     cache.getSession(request).discardToken();
@@ -45,11 +45,33 @@ class Browser {
 
 const firstShop = await startShop(connectClient());
 const secondShop = await startShop(connectClient());
+const writersOnlyShop = await startShop(connectClient(), { cookieMode: "writers-only" });
 
-test("sets no cookie for a reader", async () => {
+test("sets cookies for a reader", async () => {
   const browser = new Browser();
-  const { text, headers } = await browser.sendRequest(`${firstShop}/none`);
+  const { headers } = await browser.sendRequest(`${firstShop}/none`);
+  assert.deepEqual([browser.cookies.has("fencecache_session"), headers.get("cache-control")], [true, "private"]);
+});
+
+test("sets no cookie before the first write with writers-only", async () => {
+  const browser = new Browser();
+  const { text, headers } = await browser.sendRequest(`${writersOnlyShop}/none`);
   assert.deepEqual([text, browser.cookies.size, headers.get("cache-control")], ["absent", 0, null]);
+
+  await browser.sendRequest(`${writersOnlyShop}/writer`, "POST", "a");
+  browser.cookies.delete("fencecache_writing");
+  await browser.sendRequest(`${writersOnlyShop}/none`);
+  assert.ok(browser.cookies.has("fencecache_session"));
+});
+
+test("refuses an unknown cookie mode", () => {
+  assert.throws(() => connectClient().ownEdits({ cookieMode: "writers" }), /cookieMode=writers/);
+});
+
+test("deletes the host's token after a change of domain", async () => {
+  const shop = await startShop(connectClient(), { cookieDomain: "shop.example" });
+  const response = await fetch(`${shop}/none`, { headers: { cookie: "fencecache_session=a; fencecache_session=b" } });
+  assert.equal(response.headers.getSetCookie()[0], "fencecache_session=; Max-Age=0; Path=/");
 });
 
 test("shows an edit on another server", async () => {
@@ -59,7 +81,7 @@ test("shows an edit on another server", async () => {
       ? browser.sendRequest(`${firstShop}/own`, "POST", String(index))
       : browser.sendRequest(`${firstShop}/own/${index}`));
     assert.equal((await browser.sendRequest(`${secondShop}/own`)).text, String(index));
-    assert.deepEqual([...browser.cookies.keys()], ["fencecache_writing", "fencecache_session"]);
+    assert.match([...browser.cookies.keys()].join(" ").replaceAll("fencecache_", ""), /^commit writing session \w{12}$/);
   }
 });
 
@@ -80,10 +102,10 @@ test("continues a session whose token is discarded, as after a history change", 
   const browser = new Browser();
   browser.cookies.set("fencecache_session", await connectClient().openSession().exportToken());
   await browser.sendRequest(`${firstShop}/discard`, "OPTIONS");
-  assert.equal(browser.cookies.get("fencecache_session"), "");
+  assert.equal(browser.cookies.get("fencecache_session"), "none.");
 
   await browser.sendRequest(`${secondShop}/none`);
-  assert.notEqual(browser.cookies.get("fencecache_session"), "");
+  assert.match(browser.cookies.get("fencecache_session"), /^\..+/);
 });
 
 test("writes and refuses reads without the cache", async () => {

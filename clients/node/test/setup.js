@@ -24,17 +24,27 @@ export async function startServer(server) {
   return `127.0.0.1:${server.address().port}`;
 }
 
-/** Returns a proxy's URL. If `shouldCut(request)`, it closes the connection instead of returning the reply. */
-export async function startProxy(shouldCut) {
+/**
+ * Returns a proxy's URL. If `shouldCut(request)`, it closes the connection instead of returning the reply. Otherwise it
+ * returns `filterReply(reply, latestRequest)`.
+ */
+export async function startProxy(shouldCut, filterReply = (reply) => reply) {
   const gateway = new URL(process.env.GATEWAY_URL);
   const server = net.createServer((caller) => {
     const upstream = net.connect(gateway.port, gateway.hostname);
     let isCut = false;
+    let latestRequest = "";
+    let previousReply = Promise.resolve();
     caller.on("data", async (request) => {
-      isCut ||= await shouldCut(request.toString());
+      latestRequest = request.toString();
+      isCut ||= await shouldCut(latestRequest);
       upstream.write(request);
     });
-    upstream.on("data", (reply) => (isCut ? caller.destroy() : caller.write(reply)));
+    upstream.on("data", (reply) => {
+      previousReply = previousReply.then(async () =>
+        isCut ? caller.destroy() : caller.write(await filterReply(reply.toString("latin1"), latestRequest), "latin1"),
+      );
+    });
     caller.on("error", () => {}).on("close", () => upstream.destroy());
   });
   return `redis://${await startServer(server)}`;
