@@ -1,8 +1,10 @@
 """Builds the Python and Node packages, installs them outside the checkout, and runs their tests on a cluster."""
 
+import json
 import os
 import shutil
 import subprocess
+import tomllib
 from pathlib import Path
 
 from harness import FENCECACHE, Cluster, Database
@@ -40,9 +42,19 @@ def test_python_package(directory: Path, database: Database, cluster: Cluster) -
 
     run_program(source, environment | describe_gateway(cluster), PYTHON, "-m", "pytest", "--tb=short", "tests")
 
+    [requirement] = tomllib.loads((source / "pyproject.toml").read_text())["project"]["dependencies"]
+    minimum_directory = PROJECT_DIRECTORY / ".tools" / f"redis-py-{requirement.removeprefix('redis>=')}"
+    shutil.copytree(minimum_directory / "redis", site / "redis")
+    database.run_sql("DELETE FROM shop_note")
+    run_program(
+        source, environment | describe_gateway(cluster), PYTHON, "-m", "pytest", "--tb=short", "tests/test_client.py",
+        "tests/test_session.py")
+
 
 def test_node_package(directory: Path, database: Database, cluster: Cluster) -> None:
     source = Path(shutil.copytree(PROJECT_DIRECTORY / "clients/node", directory / "source", symlinks=True))
+    tested_version = json.loads((source / "node_modules/ioredis/package.json").read_text())["version"]
+    assert json.loads((source / "package.json").read_text())["dependencies"]["ioredis"] == f"^{tested_version}"
     run_program(source, {}, "npm", "pack", "--silent", "--offline")
     application = directory / "application"
     application.mkdir()
@@ -55,6 +67,8 @@ def test_node_package(directory: Path, database: Database, cluster: Cluster) -> 
     database.run_sql("CREATE TABLE note (id text PRIMARY KEY, text text NOT NULL, number bigint)")
     database.run_sql((application / "test/catalog.sql").read_text())
     cluster.run_command("postgres", "install", "--url", database.url, "--views", application / "test/views.json")
+    database.run_sql("CREATE TABLE payload (id int PRIMARY KEY, body json)")
+    cluster.run_command("postgres", "install", "--url", database.url, "--table", "payload")
     database.serve_table("note", cluster)
     generated = cluster.run_command("generate", "--typescript", "--url", database.url).stdout
     (application / "test/views.ts").write_text(generated)

@@ -45,6 +45,7 @@ require_test_programs() {
   /usr/bin/python3 -c 'import etcd' 2>/dev/null || install_packages python3-etcd
   require_valkey
   require_python_client_environment
+  require_minimum_redis_py
   require_npm_packages clients/node
   require_npm_packages fencecache-cli/src/test/redis-clients
   require_npm_packages tools/example-tests/src/test/recipes
@@ -78,6 +79,20 @@ require_python_client_environment() {
   else
     python3 -m venv "$prefix"
     "$prefix/bin/pip" install --quiet 'django==5.2.*' redis 'psycopg[binary]' 'setuptools>=77' pytest
+  fi
+}
+
+# Installs the oldest redis-py that the Python package allows.
+require_minimum_redis_py() {
+  local version
+  version=$(grep -oP 'redis>=\K[\d.]+' "${project_directory:?}/clients/python/pyproject.toml")
+  local prefix=$project_directory/.tools/redis-py-$version
+  if [[ -d $prefix/redis ]]; then
+    return
+  elif command -v micromamba >/dev/null; then
+    micromamba create -q -y -p "$prefix" -c conda-forge --no-deps "redis-py=$version" >&2
+  else
+    "$project_directory/.tools/python-client/bin/pip" install --quiet --no-deps --target "$prefix" "redis==$version"
   fi
 }
 

@@ -1,6 +1,11 @@
 import json
 import os
+import socket
+import threading
+import time
 from datetime import date, datetime, timedelta, timezone
+from pathlib import Path
+from unittest import mock
 
 import pytest
 from proxy import reserve_closed_port, run_proxy
@@ -24,13 +29,13 @@ def encode_note(text: str) -> str:
 
 
 def test_spells_keys_as_the_database_does() -> None:
-    time = datetime(2026, 3, 1, 10, 30, 0, 250000, timezone(timedelta(hours=1)))
-    assert format_key("slot", time) == "slot:2026-03-01T09:30:00.25Z"
-    assert format_key("slot", time.replace(microsecond=0)) == "slot:2026-03-01T09:30:00Z"
+    instant = datetime(2026, 3, 1, 10, 30, 0, 250000, timezone(timedelta(hours=1)))
+    assert format_key("slot", instant) == "slot:2026-03-01T09:30:00.25Z"
+    assert format_key("slot", instant.replace(microsecond=0)) == "slot:2026-03-01T09:30:00Z"
     assert format_key("slug", "a:b%") == "slug:a:b%"
     assert format_key("rate", "a:b%", date(2026, 3, 1), True, 7) == "rate:a%3Ab%25:2026-03-01:true:7"
     with pytest.raises(ValueError, match="time zone"):
-        format_key("slot", time.replace(tzinfo=None))
+        format_key("slot", instant.replace(tzinfo=None))
 
 
 def test_commits_and_reads(client: Client) -> None:
@@ -51,6 +56,33 @@ def test_reads_more_keys_than_one_command_takes(client: Client) -> None:
     client.commit([Put(key, encode_note(key)) for key in keys[::100]])
     for reader in client, client.open_session():
         assert [note["text"] for note in reader.get_many_json(keys).values()] == keys[::100]
+
+
+def test_accepts_unix_url(tmp_path: Path) -> None:
+    with pytest.raises(UnavailableError):
+        Client.from_url(f"unix://{tmp_path}/resp.sock").get("shop_note:a")
+
+
+def test_discards_reply_of_interrupted_read(client: Client) -> None:
+    """A timeout of gevent interrupts a read in this way."""
+    client.commit([Put(f"shop_note:{text}", encode_note(text)) for text in ("first", "second")])
+    receive = socket.socket.recv
+
+    def interrupt_blocking_call(connection: socket.socket, size: int) -> bytes:
+        if threading.current_thread() is threading.main_thread() and connection.gettimeout():
+            raise KeyboardInterrupt
+        return receive(connection, size)
+
+    def delay_first_read(request: bytes) -> bool:
+        time.sleep(0.2 if b"shop_note:first" in request else 0)
+        return False
+
+    with run_proxy(delay_first_read) as url:
+        reader = Client.from_url(url, os.environ["CREDENTIAL_FILE"])
+        reader.get("shop_note:second")
+        with mock.patch.object(socket.socket, "recv", interrupt_blocking_call), pytest.raises(KeyboardInterrupt):
+            reader.get("shop_note:first")
+        assert reader.get_json("shop_note:second")["text"] == "second"
 
 
 def test_raises_typed_errors(client: Client) -> None:

@@ -1,15 +1,20 @@
+from collections.abc import Callable
 from unittest import mock
 from uuid import uuid4
 
 import pytest
+from django.conf import settings
+from django.core.checks import run_checks
+from django.core.exceptions import ImproperlyConfigured
 from django.db import connection
+from django.http import HttpRequest, HttpResponse
 from django.test import Client as Browser
 from django.test.utils import CaptureQueriesContext, override_settings
 from proxy import reserve_closed_port
 from shop.models import Product
 
-from fencecache import Client, HistoryChangedError
-from fencecache.django import get_client
+from fencecache import Client, HistoryChangedError, Session
+from fencecache.django import OwnEditsMiddleware, get_client
 
 
 @pytest.fixture(name="path")
@@ -20,9 +25,48 @@ def create_product() -> str:
     return f"/{product.pk}"
 
 
-def test_sets_no_cookie_for_reader(path: str) -> None:
+def read_in_middleware(get_response: Callable[[HttpRequest], HttpResponse]) -> Callable[[HttpRequest], HttpResponse]:
+    return lambda request: get_client().get("shop_note:none") or get_response(request)
+
+
+def test_sets_cookies_for_reader(path: str) -> None:
     response = Browser().get(path)
-    assert (response.content, dict(response.cookies), response.get("Cache-Control")) == (b"first", {}, None)
+    assert ("fencecache_session" in response.cookies, response.get("Cache-Control")) == (True, "private")
+
+
+def test_sets_no_cookie_before_first_write_with_writers_only(path: str) -> None:
+    with override_settings(FENCECACHE=settings.FENCECACHE | {"COOKIE_MODE": "writers-only"}):
+        browser = Browser()
+        response = browser.get(path)
+        assert (response.content, dict(response.cookies), response.get("Cache-Control")) == (b"first", {}, None)
+
+        browser.post(f"{path}/rename/second")
+        del browser.cookies["fencecache_writing"]
+        assert "fencecache_session" in browser.get(path).cookies
+
+
+def test_refuses_unknown_cookie_mode(path: str) -> None:
+    with override_settings(FENCECACHE=settings.FENCECACHE | {"COOKIE_MODE": "writers"}):
+        with pytest.raises(ImproperlyConfigured, match="COOKIE_MODE"):
+            Browser().get(path)
+
+
+def test_refuses_read_in_earlier_middleware(path: str) -> None:
+    own_middleware, reader = settings.MIDDLEWARE[0], f"{__name__}.read_in_middleware"
+    with override_settings(MIDDLEWARE=[reader, own_middleware]):
+        assert "fencecache.W100" in [message.id for message in run_checks()]
+        with pytest.raises(ImproperlyConfigured, match="start of MIDDLEWARE"):
+            Browser().get(path)
+    with override_settings(MIDDLEWARE=["django.middleware.common.CommonMiddleware", own_middleware, reader]):
+        assert "fencecache.W100" not in [message.id for message in run_checks()]
+        assert Browser().get(path).content == b"first"
+
+
+def test_deletes_token_of_host_after_change_of_domain(path: str) -> None:
+    with override_settings(SESSION_COOKIE_DOMAIN="shop.example"):
+        response = Browser().get(path, HTTP_COOKIE="fencecache_session=a; fencecache_session=b")
+    cookies = [cookie for cookie in response.cookies.values() if cookie.key == "fencecache_session"]
+    assert [(cookie["domain"], cookie["max-age"]) for cookie in cookies] == [("", 0), ("shop.example", "")]
 
 
 @pytest.mark.parametrize("method", ["POST", "GET"])
@@ -33,7 +77,7 @@ def test_shows_own_edit_from_the_cache(path: str, method: str) -> None:
         with CaptureQueriesContext(connection) as queries:
             assert browser.get(path).content.decode() == str(index)
         assert list(queries) == []
-    assert set(browser.cookies) == {"fencecache_session", "fencecache_writing"}
+    assert {"fencecache_commit", "fencecache_session", "fencecache_writing"} < set(browser.cookies)
 
 
 def test_shows_edit_inside_its_request_and_transaction(path: str) -> None:
@@ -67,10 +111,18 @@ def test_continues_session_after_history_change(path: str) -> None:
     browser.cookies["fencecache_session"] = get_client().open_session().export_token()
     with mock.patch.object(Client, "_send_commands", side_effect=HistoryChangedError("HISTORYCHANGED")):
         assert (browser.get(path).status_code, reader.get(path).status_code) == (503, 503)
-    assert (browser.cookies["fencecache_session"].value, dict(reader.cookies)) == ("", {})
+    assert (browser.cookies["fencecache_session"].value, dict(reader.cookies)) == ("none.", {})
 
     assert browser.get(path).content == b"first"
-    assert browser.cookies["fencecache_session"].value
+    assert browser.cookies["fencecache_session"].value != "none."
+
+
+def test_invites_no_retry_of_commit_that_ends_with_lost_commits() -> None:
+    middleware = OwnEditsMiddleware(lambda _: HttpResponse())
+    with mock.patch.object(Session, "_run_call", side_effect=HistoryChangedError("HISTORYCHANGED")):
+        with pytest.raises(HistoryChangedError) as failure:
+            get_client().open_session().delete("shop_note:none")
+    assert middleware.process_exception(HttpRequest(), failure.value) is None
 
 
 def test_writes_and_refuses_reads_without_the_cache(path: str) -> None:

@@ -8,16 +8,22 @@ from dataclasses import dataclass
 from decimal import Decimal
 from os import PathLike
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import redis
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 
-from .errors import FenceCacheError, IndeterminateError, OverloadedError, UnavailableError, translate_error
-from .writes import Argument, Delete, Put, list_arguments
-
-Command = list[Argument]
+from .errors import (
+    FenceCacheError,
+    HistoryChangedError,
+    IndeterminateError,
+    OverloadedError,
+    UnavailableError,
+    translate_error,
+)
+from .freshness import is_fresh, read_fresh_replies
+from .writes import Command, Delete, Put, list_arguments
 
 MAX_READ_KEY_COUNT = 1000
 # The gateway answers or refuses within 3 s.
@@ -43,10 +49,14 @@ def parse_json(value: bytes | None) -> Any:
 class Client:
     """Calls a gateway in the gateway's own session. It may be shared by threads, and survives a fork."""
 
-    def __init__(self, connection: redis.Redis, commit_timeout_s: float = 10) -> None:
+    def __init__(
+        self, connection: redis.Redis, commit_timeout_s: float = 10, session_connection: redis.Redis | None = None
+    ) -> None:
+        """Sessions discard a connection's report of lost commits, so `session_connection` should be another pool."""
         if connection.get_encoder().decode_responses:
             raise ValueError("connection must have decode_responses=False, because values are bytes")
         self._connection = connection
+        self._session_connection = session_connection or connection
         self._commit_timeout_s = commit_timeout_s
 
     @staticmethod
@@ -63,11 +73,12 @@ class Client:
         }
         if credential_file is not None:
             defaults["password"] = Path(credential_file).read_text(encoding="utf-8-sig").strip()
-        return Client(redis.Redis.from_url(url, **defaults | options), commit_timeout_s)
+        connection, session_connection = (redis.Redis.from_url(url, **defaults | options) for _ in range(2))
+        return Client(connection, commit_timeout_s, session_connection)
 
     def open_session(self, token: str | None = None) -> "Session":
         """Continues the session of `token`, or begins one. It makes no call."""
-        return Session(self._connection, self._commit_timeout_s, token)
+        return Session(self._session_connection, self._commit_timeout_s, token)
 
     def get(self, key: str) -> bytes | None:
         """Returns the row's value, or None if there is no such row."""
@@ -94,7 +105,7 @@ class Client:
             command += ["MAXSTALE", max_staleness_ms]
         if primary:
             command.append("PRIMARY")
-        return Row(*self._run_reads([command])[0][:3])
+        return Row(*self._read_rows([command])[0][:3])
 
     def put(self, key: str, value: str | bytes, *, if_version: int | None = None) -> int:
         """Commits a value and returns its version."""
@@ -115,6 +126,9 @@ class Client:
             try:
                 permit = permit or self._run_commands([["DB.PERMIT"]])[0].decode()
                 return self._run_commit(["DB.COMMIT", permit, *arguments])
+            except HistoryChangedError as error:
+                error.permit = permit
+                raise
             except (IndeterminateError, OverloadedError, UnavailableError) as error:
                 delay_s = error.retry_after_s if isinstance(error, OverloadedError) else RESEND_DELAY_S
                 if time.monotonic() + delay_s < deadline:
@@ -128,13 +142,24 @@ class Client:
                 raise unknown_outcome from error
 
     def close(self) -> None:
-        """Closes the connections, which the client's sessions share."""
+        """Closes the connections, including those of the client's sessions."""
         self._connection.connection_pool.disconnect()
+        self._session_connection.connection_pool.disconnect()
 
     def _read_values(self, keys: list[str]) -> list[bytes | None]:
         starts = range(0, len(keys), MAX_READ_KEY_COUNT)
+        sent_at_s = time.monotonic()
         replies = self._run_reads([["MGET", *keys[start:start + MAX_READ_KEY_COUNT]] for start in starts])
-        return [value for reply in replies for value in reply]
+        if is_fresh(sent_at_s):
+            return [value for reply in replies for value in reply]
+        # MGET is cheaper, but reports no age.
+        return self._read_values_with_ages(keys)
+
+    def _read_values_with_ages(self, keys: list[str]) -> list[bytes | None]:
+        return [reply[0] for reply in self._read_rows([["DB.GET", key] for key in keys])]
+
+    def _read_rows(self, commands: list[Command]) -> list[Any]:
+        return read_fresh_replies(self._run_reads, commands)
 
     def _run_reads(self, commands: list[Command]) -> list[Any]:
         return self._run_commands(commands)
@@ -166,58 +191,81 @@ class Session(Client):
 
     def __init__(self, connection: redis.Redis, commit_timeout_s: float, token: str | None) -> None:
         super().__init__(connection, commit_timeout_s)
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._token = token
-        # Whether the session may have made a commit that its token does not cover.
-        self._needs_sync = False
+        # They differ while the session may have made a commit that its token does not cover.
+        self._recorded_commit = self._observed_commit = object()
 
     @property
     def latest_token(self) -> str | None:
         """The token of the last successful call. Unlike `export_token`, it may lack a later commit."""
         return self._token
 
+    @property
+    def has_unobserved_commits(self) -> bool:
+        """Whether the next read probes the primary. If not, `latest_token` covers every recorded commit."""
+        return self._recorded_commit is not self._observed_commit
+
     def record_database_commit(self) -> None:
-        """Makes the session's later reads reflect a completed commit in plain SQL. It makes no call."""
-        with self._lock:
-            self._needs_sync = True
+        """Makes the session's later reads reflect a completed commit in plain SQL. It makes and awaits no call."""
+        self._recorded_commit = object()
 
     def export_token(self) -> str:
         """Returns a token for all that the session has written, recorded and read."""
         with self._lock:
-            if self._token is not None and not self._needs_sync:
-                return self._token
-            token: str = self._run_commands([self._add_token(["DB.SYNC"])])[0].decode()
-            self._token = token
-            self._needs_sync = False
-            return token
+            if self._token is None:
+                self.record_database_commit()
+            self._run_reads([])
+            return cast(str, self._token)
 
     def discard_token(self) -> None:
         """Continues from the database's current state, after a HistoryChangedError or an InvalidTokenError."""
         with self._lock:
+            self.record_database_commit()
             self._token = None
-            self._needs_sync = True
 
     def _read_values(self, keys: list[str]) -> list[bytes | None]:
-        return [reply[0] for reply in self._run_reads([["DB.GET", key] for key in keys])]
+        return self._read_values_with_ages(keys)
+
+    def _read_rows(self, commands: list[Command]) -> list[Any]:
+        # The wait for the lock is no part of a reply's age.
+        with self._lock:
+            return super()._read_rows(commands)
 
     def _run_reads(self, commands: list[Command]) -> list[Any]:
-        with self._lock:
-            sync: list[Command] = [["DB.SYNC"]] if self._needs_sync else []
-            *replies, token = self._run_commands([*sync, *map(self._add_token, commands), ["DB.TOKEN"]])
-            self._token = token.decode()
-            self._needs_sync = False
-            return replies[len(sync):]
+        return self._run_call(commands, is_commit=False)
 
     def _run_commit(self, command: Command) -> list[int]:
+        try:
+            return list(self._run_call([command], is_commit=True)[0])
+        except BaseException:
+            # It may have taken effect.
+            self.record_database_commit()
+            raise
+
+    def _run_call(self, commands: list[Command], is_commit: bool) -> list[Any]:
+        """Runs every read, commit and export.
+
+        It fails without the new token. A commit is then repeated under its permit, since only a token that covers it
+        can reveal its loss.
+        """
         with self._lock:
-            needed_sync, self._needs_sync = self._needs_sync, True
-            reply, token = self._send_commands([self._add_token(command), ["DB.TOKEN"]])
-            check_replies([reply])
-            # The commit has succeeded even if its token is unavailable.
-            if not isinstance(token, FenceCacheError):
-                self._token = token.decode()
-                self._needs_sync = needed_sync
-            return list(reply)
+            recorded_commit = self._recorded_commit
+            needs_sync = recorded_commit is not self._observed_commit and not is_commit
+            sync: list[Command] = [["DB.SYNC"]] if needs_sync else []
+            if not (sync or commands):
+                return []
+            pipeline: list[Command] = [*map(self._add_token, sync + commands), ["DB.TOKEN"]]
+            replies = self._send_commands(pipeline)
+            if any(isinstance(reply, HistoryChangedError) for reply in replies):
+                # Each connection reports a loss once, whoever uses it, and the leading command takes that report.
+                # The error recurs if the loss affects this session's token.
+                replies = self._send_commands([["DB.TOKEN"], *pipeline])[1:]
+            *replies, token = check_replies(replies)
+            self._token = token.decode()
+            if sync:
+                self._observed_commit = recorded_commit
+            return replies[len(sync):]
 
     def _add_token(self, command: Command) -> Command:
         return command if self._token is None else [*command, "TOKEN", self._token]

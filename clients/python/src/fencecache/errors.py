@@ -41,7 +41,12 @@ class PermitExpiredError(FenceCacheError):
 
 
 class HistoryChangedError(FenceCacheError):
-    """The database has lost commits that the caller may have seen."""
+    """The database has lost commits that the caller may have seen.
+
+    If it has a `permit`, it ended a commit, which may have taken effect.
+    """
+
+    permit: str | None = None
 
 
 class InvalidTokenError(FenceCacheError):

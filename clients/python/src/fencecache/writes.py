@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 Argument = str | bytes | int
+Command = list[Argument]
 
 
 @dataclass(frozen=True)

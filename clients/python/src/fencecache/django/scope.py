@@ -1,117 +1,200 @@
-"""The session of one request or job, and the SQL writes that it must read."""
+"""The session of one request or job, and the SQL writes that it must read.
 
-import re
-from collections.abc import Callable, Iterator
+A thread that a request or job starts does not inherit its scope. So a read or write without a scope counts for every
+scope that is active in the process.
+"""
+
+import threading
+import time
+from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import Any
 
+from django.core.exceptions import ImproperlyConfigured
 from django.db import connections
+from django.db.backends.signals import connection_created
 
 from ..client import Client, Session
-from ..errors import InvalidTokenError
+from ..errors import HistoryChangedError, InvalidTokenError
+from ..writes import Command
 from .conf import get_settings, get_shared_client
+from .statements import observe_connection
 
-# Every other statement counts as a write. A SELECT that writes through a function needs `record_write`.
-READ_STATEMENT = re.compile(r"[\s(]*(SELECT|SAVEPOINT|RELEASE|ROLLBACK|SET|SHOW)\b", re.IGNORECASE)
+# After this time, the staleness bound alone makes every read reflect a commit.
+RECENT_COMMIT_AGE_S = 6
 
 
 class RequestSession(Session):
-    """Replaces a cookie's invalid token, and reports its commits to the scope."""
+    """Reports its commits to the scope, and replaces an unusable token. After lost commits, one call fails."""
 
     scope: "Scope"
 
-    def _run_reads(self, commands: list[Any]) -> list[Any]:
-        self.scope.prepare_read()
+    def _run_call(self, commands: list[Command], is_commit: bool) -> list[Any]:
+        if is_commit:
+            self.scope.has_written = True
+        else:
+            self.scope.prepare_read()
         try:
-            return super()._run_reads(commands)
+            return super()._run_call(commands, is_commit)
+        except HistoryChangedError:
+            self.discard_token()
+            raise
         except InvalidTokenError:
             self.discard_token()
-            return super()._run_reads(commands)
+            return super()._run_call(commands, is_commit)
 
-    def _run_commit(self, command: list[Any]) -> list[int]:
-        self.scope.has_written = True
+
+class UnscopedClient(Client):
+    """The process's client. It probes if it may be reading for a scope, or after a read of the database."""
+
+    probes_until_s = 0.0
+
+    def _run_reads(self, commands: list[Command]) -> list[Any]:
+        check_middleware_order()
+        scopes = list_affected_scopes()
+        if not scopes and time.monotonic() >= self.probes_until_s:
+            return super()._run_reads(commands)
+        replies = super()._run_reads([["DB.SYNC"], *commands])[1:]
+        for scope in scopes:
+            scope.record_uncovered_read()
+        return replies
+
+    def _run_commit(self, command: Command) -> list[int]:
         try:
             return super()._run_commit(command)
-        except InvalidTokenError:
-            self.discard_token()
-            return super()._run_commit(command)
+        finally:
+            for scope in list_affected_scopes():
+                scope.record_write()
 
 
 class Scope:
-    def __init__(self, token: str | None = None, follows_write: bool = False, is_writing: bool = False) -> None:
+    """Thread-safe."""
+
+    def __init__(self, token: str | None = None, needs_probe: bool = False, is_writing: bool = False) -> None:
         """If `is_writing`, each read probes, because the scope can write undetected at any time."""
         self.has_written = is_writing
         self._is_writing = is_writing
         self.has_fallen_back = False
+        # Whether the user has seen an answer that the session's token may not cover.
+        self.has_uncovered_read = False
         self.session: RequestSession | None = None
         self._token = token
-        self._needs_sync = follows_write
-        self._is_write_uncommitted = False
+        self._needs_probe = needs_probe
+        # Django has one connection per thread. These had a transaction open when they wrote.
+        self._writing_connections: set[Any] = set()
+        self._lock = threading.RLock()
 
     def record_write(self) -> None:
         """Makes later reads reflect a write that Django's connection has not shown, such as another service's."""
-        self.has_written = True
-        self._require_sync()
+        connection = connections[get_settings().database]
+        with self._lock:
+            self.has_written = True
+            if has_transaction(connection):
+                self._writing_connections.add(connection)
+            self._require_probe()
 
     def record_fallback(self) -> None:
         self.has_fallen_back = True
-        self._require_sync()
+        self.record_uncovered_read()
 
-    def _require_sync(self) -> None:
-        self._needs_sync = True
-        if self.session is not None:
-            self.session.record_database_commit()
+    def record_uncovered_read(self) -> None:
+        self.has_uncovered_read = True
+        self._require_probe()
+
+    def _require_probe(self) -> None:
+        with self._lock:
+            self._needs_probe = True
+            if self.session is not None:
+                self.session.record_database_commit()
 
     def get_session(self) -> Session:
-        if self.session is None:
-            shared = get_shared_client()
-            self.session = RequestSession(shared._connection, shared._commit_timeout_s, self._token)
-            self.session.scope = self
-            if self._needs_sync:
-                self.session.record_database_commit()
-        return self.session
+        with self._lock:
+            if self.session is None:
+                shared = get_shared_client()
+                self.session = RequestSession(shared._session_connection, shared._commit_timeout_s, self._token)
+                self.session.scope = self
+                if self._needs_probe:
+                    self.session.record_database_commit()
+            return self.session
 
     def prepare_read(self) -> None:
-        # A transaction can have committed since the previous read.
-        if self._is_writing or self._is_write_uncommitted:
-            self._require_sync()
-            self._is_write_uncommitted = self.has_uncommitted_write()
+        with self._lock:
+            # A transaction can have committed since the previous read.
+            if self._is_writing or self._writing_connections:
+                self._writing_connections = set(filter(has_transaction, self._writing_connections))
+                self._require_probe()
 
     @contextmanager
     def activate(self) -> Iterator[None]:
+        # This thread's connection can be older than the import of this module.
+        observe_connection(connections[get_settings().database], record_statement)
         previous = current_scope.set(self)
+        active_scopes[id(previous)] = self
         try:
-            with connections[get_settings().database].execute_wrapper(self.observe_statement):
-                yield
+            yield
         finally:
+            del active_scopes[id(previous)]
             current_scope.reset(previous)
 
     def has_uncommitted_write(self) -> bool:
-        return self._is_write_uncommitted and is_in_transaction()
+        """Returns whether the calling thread's transaction has written."""
+        return connections[get_settings().database] in self._writing_connections and is_in_transaction()
 
-    def observe_statement(self, execute: Callable[..., Any], sql: Any, *arguments: Any) -> Any:
-        try:
-            return execute(sql, *arguments)
-        finally:
-            if not (isinstance(sql, str) and READ_STATEMENT.match(sql)):
-                self._is_write_uncommitted |= is_in_transaction()
-                self.record_write()
+
+class ThreadState(threading.local):
+    # Whether the thread is between Django's signals for the start and the end of a request.
+    is_serving_request = False
 
 
 current_scope: ContextVar[Scope | None] = ContextVar("fencecache_scope", default=None)
+active_scopes: dict[int, Scope] = {}
+thread_state = ThreadState()
+
+
+def list_affected_scopes() -> list[Scope]:
+    """Returns the scopes for which the caller may be reading or writing."""
+    scope = current_scope.get()
+    if scope is not None:
+        return [scope]
+    return [] if thread_state.is_serving_request else list(active_scopes.copy().values())
+
+
+def check_middleware_order() -> None:
+    if thread_state.is_serving_request and current_scope.get() is None:
+        raise ImproperlyConfigured(
+            "a request reads the cache outside OwnEditsMiddleware, and would miss its user's edits; "
+            'move "fencecache.django.OwnEditsMiddleware" to the start of MIDDLEWARE')
+
+
+def record_statement(connection: Any) -> None:
+    for scope in list_affected_scopes():
+        if connection.alias == get_settings().database:
+            scope.record_write()
+
+
+def record_database_read() -> None:
+    """Keeps later reads of the cache from returning an older value than the database has just returned."""
+    if current_scope.get() is None:
+        UnscopedClient.probes_until_s = time.monotonic() + RECENT_COMMIT_AGE_S
+    for scope in list_affected_scopes():
+        scope.record_uncovered_read()
+
+
+def has_transaction(connection: Any) -> bool:
+    # Unlike get_autocommit(), this opens no connection.
+    return connection.connection is not None and not connection.autocommit
 
 
 def is_in_transaction() -> bool:
-    # Unlike get_autocommit(), this opens no connection.
-    connection = connections[get_settings().database]
-    return connection.connection is not None and not connection.autocommit
+    return has_transaction(connections[get_settings().database])
 
 
 @contextmanager
 def open_scope() -> Iterator[Scope]:
     """Makes the reads inside it reflect the writes inside it. Inside a request or another scope, it yields that."""
-    scope = current_scope.get() or Scope()
+    # A new scope may be reading for a request or another scope.
+    scope = current_scope.get() or Scope(needs_probe=bool(active_scopes) or thread_state.is_serving_request)
     with scope.activate():
         yield scope
 
@@ -119,4 +202,15 @@ def open_scope() -> Iterator[Scope]:
 def get_client() -> Client:
     """Returns the current user's session, or outside a scope the process's client."""
     scope = current_scope.get()
-    return get_shared_client() if scope is None else scope.get_session()
+    if scope is not None:
+        return scope.get_session()
+    shared = get_shared_client()
+    return UnscopedClient(shared._connection, shared._commit_timeout_s, shared._session_connection)
+
+
+def observe_new_connection(connection: Any, **_: Any) -> None:
+    if connection.vendor == "postgresql":
+        observe_connection(connection, record_statement)
+
+
+connection_created.connect(observe_new_connection)
