@@ -5,8 +5,6 @@ from pathlib import Path
 from harness import Cluster, Database
 from test_spring import Browser, run_shop
 
-ALL_READERS = "--fencecache.cookie.mode=all-readers"
-
 
 def fetch_client_version(browser: Browser) -> int | None:
     """Returns None for status 503."""
@@ -30,7 +28,7 @@ def test_client_bean_returns_no_older_version_than_template(
         directory: Path, database: Database, cluster: Cluster) -> None:
     database.run_sql("CREATE TABLE product (id int PRIMARY KEY, edit_count int); INSERT INTO product VALUES (1, 0)")
     database.serve_table("product", cluster)
-    with run_shop("ClientBeanShop", directory, database, cluster, ALL_READERS) as shop_url:
+    with run_shop("ClientBeanShop", directory, database, cluster) as shop_url:
         browser = Browser(shop_url)
         cluster.run_command("stop", "relay-1")
         for _ in range(50):
@@ -46,7 +44,7 @@ def test_each_user_of_client_bean_gets_error_after_lost_commit(
     cluster.start_nodes("--replicas=0")
     cluster.run_command("backup", directory / "store.backup")
     cluster.run_command("put", "product:1", "lost")
-    with run_shop("ClientBeanShop", directory, database, cluster, ALL_READERS) as shop_url:
+    with run_shop("ClientBeanShop", directory, database, cluster) as shop_url:
         browser = Browser(shop_url)
         if browser.fetch_number("/client-version") == 0:
             raise RuntimeError("the user did not see the commit")

@@ -14,7 +14,8 @@ def test_shop_starts_and_serves_while_the_cache_is_down(directory: Path, databas
     database.serve_table("product", cluster)
     cluster.run_command("down")
 
-    with run_shop("StreamingShop", directory, database, cluster, OPTION, timeout_s=1) as shop_url:
+    options = [OPTION, "--fencecache.cookie.mode=writers-only"]
+    with run_shop("StreamingShop", directory, database, cluster, *options, timeout_s=1) as shop_url:
         seller = Browser(shop_url)
         with seller.open_response("/count") as response:
             assert (response.read(), response.headers["Set-Cookie"]) == (b"0", None)

@@ -17,12 +17,18 @@ import org.jspecify.annotations.Nullable;
 final class CookieWritingRequest extends HttpServletRequestWrapper {
   private final SessionCookies cookies;
   private final Runnable cookieWriter;
+  private final Runnable outputListener;
   private @Nullable CookieWritingContext lastContext;
 
-  CookieWritingRequest(HttpServletRequest request, Runnable cookieWriter, SessionCookies cookies) {
+  CookieWritingRequest(
+      HttpServletRequest request,
+      Runnable cookieWriter,
+      Runnable outputListener,
+      SessionCookies cookies) {
     super(request);
     this.cookies = cookies;
     this.cookieWriter = cookieWriter;
+    this.outputListener = outputListener;
   }
 
   @Override
@@ -112,7 +118,7 @@ final class CookieWritingRequest extends HttpServletRequestWrapper {
       ServletResponse response = target.getResponse();
       return target.hasOriginalRequestAndResponse()
               && response instanceof HttpServletResponse original
-          ? new CookieWritingResponse(original, cookieWriter, cookies)
+          ? new CookieWritingResponse(original, outputListener, cookies)
           : response;
     }
 

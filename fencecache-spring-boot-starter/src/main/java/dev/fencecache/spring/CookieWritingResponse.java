@@ -7,8 +7,11 @@ import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.lang.reflect.Method;
 import org.jspecify.annotations.Nullable;
 import org.springframework.http.HttpHeaders;
+import org.springframework.util.ClassUtils;
+import org.springframework.util.ReflectionUtils;
 
 /** Runs {@code cookieWriter} before each call after which the headers may be sent. */
 final class CookieWritingResponse extends HttpServletResponseWrapper {
@@ -60,6 +63,34 @@ final class CookieWritingResponse extends HttpServletResponseWrapper {
   public void sendRedirect(String location) throws IOException {
     cookieWriter.run();
     super.sendRedirect(location);
+  }
+
+  /** Overrides a method of Servlet 6.1. */
+  public void sendRedirect(String location, int statusCode) throws IOException {
+    sendRedirect(location, statusCode, /* clearBuffer= */ true);
+  }
+
+  /** Overrides a method of Servlet 6.1. */
+  public void sendRedirect(String location, boolean clearBuffer) throws IOException {
+    sendRedirect(location, SC_FOUND, clearBuffer);
+  }
+
+  /** Overrides a method of Servlet 6.1. It needs reflection, since this class also runs on 6.0. */
+  public void sendRedirect(String location, int statusCode, boolean clearBuffer)
+      throws IOException {
+    cookieWriter.run();
+    Class<?> type = getResponse().getClass();
+    Method method =
+        ClassUtils.getMethod(type, "sendRedirect", String.class, int.class, boolean.class);
+    try {
+      ClassUtils.getInterfaceMethodIfPossible(method, type)
+          .invoke(getResponse(), location, statusCode, clearBuffer);
+    } catch (ReflectiveOperationException e) {
+      if (e.getCause() instanceof IOException cause) {
+        throw cause;
+      }
+      ReflectionUtils.handleReflectionException(e);
+    }
   }
 
   @Override

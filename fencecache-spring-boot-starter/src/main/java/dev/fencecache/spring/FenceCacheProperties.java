@@ -63,11 +63,14 @@ public record FenceCacheProperties(
   public record Cookie(
       @DefaultValue("fencecache") String prefix,
       @Nullable String domain,
-      @DefaultValue("writers-only") CookieMode mode) {}
+      @DefaultValue("all-readers") CookieMode mode) {}
 
   /** The request with which a visitor's cookies begin. */
   public enum CookieMode {
-    /** The first that writes. A shared HTTP cache can store the responses before it. */
+    /**
+     * The first that writes. A shared HTTP cache can store the responses before it, but the visitor
+     * can see an older version after a newer one.
+     */
     WRITERS_ONLY,
     /** The first that writes or reads, so that no visitor sees a version go backward. */
     ALL_READERS

@@ -30,14 +30,6 @@ final class RecordingConnection implements InvocationHandler {
   private static final Pattern COMMIT_STATEMENT =
       Pattern.compile("\\bcommit\\b|(^|;)\\s*+end\\b", Pattern.CASE_INSENSITIVE);
 
-  /** A name before a parenthesis, except for keywords and common functions that do not write. */
-  private static final Pattern FUNCTION_CALL =
-      Pattern.compile(
-          "\\b(?!(select|distinct|from|join|lateral|on|using|where|and|or|not|in|any|all|exists"
-              + "|values|as|by|having|over|filter|union|when|then|else|cast|coalesce|count|sum|avg"
-              + "|min|max|lower|upper|now)\\b)\\w++\"?\\s*+\\(",
-          Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CHARACTER_CLASS);
-
   private final Connection target;
   private final Runnable commitListener;
   private boolean hasUncommittedWrite;
@@ -98,7 +90,7 @@ final class RecordingConnection implements InvocationHandler {
 
   private boolean canWrite(String sql) throws SQLException {
     return WRITE_KEYWORD.matcher(sql).find()
-        || (FUNCTION_CALL.matcher(sql).find() && (target.getAutoCommit() || !target.isReadOnly()));
+        || (FunctionCalls.canWrite(sql) && (target.getAutoCommit() || !target.isReadOnly()));
   }
 
   private static boolean isDriverAccess(Method method) {

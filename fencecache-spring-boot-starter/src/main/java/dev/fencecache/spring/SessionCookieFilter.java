@@ -71,11 +71,19 @@ final class SessionCookieFilter extends OncePerRequestFilter implements Ordered 
     cookies.setSecure(request.isSecure());
     HttpServletResponse cookieTarget = EarlySessionFilter.removeResponseWrapper(request, response);
     Runnable cookieWriter = () -> cookies.writeCookies(cookieTarget);
+    // Spring MVC writes a complete result only after the asynchronous processing has ended.
+    Runnable outputListener =
+        () -> {
+          if (!cookieTarget.isCommitted() && request.isAsyncStarted()) {
+            cookies.markStreamed();
+          }
+          cookieWriter.run();
+        };
     cookieWriter.run();
     try (var binding = SessionLocator.bindSession(cookies.getSession())) {
       chain.doFilter(
-          new CookieWritingRequest(request, cookieWriter, cookies),
-          new CookieWritingResponse(response, cookieWriter, cookies));
+          new CookieWritingRequest(request, cookieWriter, outputListener, cookies),
+          new CookieWritingResponse(response, outputListener, cookies));
     } catch (ServletException | RuntimeException e) {
       cookies.getSession().acknowledgeHistoryChange(e);
       throw e;

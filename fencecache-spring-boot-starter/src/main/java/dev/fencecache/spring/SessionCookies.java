@@ -22,16 +22,17 @@ import org.springframework.util.DigestUtils;
 import org.springframework.util.function.SingletonSupplier;
 
 /**
- * Carries a {@link UserSession} through one request.
+ * Carries a {@link UserSession} through one request. The Python and Node packages use the same
+ * cookies.
  *
  * <pre>
- * PREFIX_commit   a random id, replaced by each request that writes outside the session
- * PREFIX_writing  present for a short time after each writing request, which may still be running
+ * PREFIX_commit   a random id, replaced by each request whose writes or reads no token covers
+ * PREFIX_writing  present for a short time after such a request, which may still be running
  * PREFIX_session  ID.TOKEN, where TOKEN has observed the commits behind that ID
  * PREFIX_HASH     a marker: the hash of a recent token that no later one is known to cover
  * </pre>
  *
- * <p>By default a visitor without cookies gets none until a request writes.
+ * <p>A response sets them only if its request has used the cache, has written, or is streamed.
  *
  * <p>A slow response can replace a token with an older one. The two ids then differ, or the lost
  * token's marker remains, and the next read observes all commits. Thread-safe.
@@ -64,6 +65,7 @@ final class SessionCookies {
   private final SingletonSupplier<Boolean> mayAddMarker;
 
   private volatile boolean secure;
+  private volatile boolean isStreamed;
   private List<String> commitHeaders = List.of();
   private List<String> sessionHeaders = List.of();
   private String encodedSessionValue = "";
@@ -126,6 +128,11 @@ final class SessionCookies {
     this.secure = secure;
   }
 
+  /** No cookie can follow the headers, so these must assume that the rest of the body reads. */
+  void markStreamed() {
+    isStreamed = true;
+  }
+
   UserSession getSession() {
     return session;
   }
@@ -137,7 +144,8 @@ final class SessionCookies {
     }
     // No token covers a read of the database, just as none covers a write in SQL.
     if (commitHeaders.isEmpty()
-        && (session.hasRecordedCommits() || (tracksReads && session.hasReadDatabase()))) {
+        && (session.hasRecordedCommits()
+            || (tracksReads && (isStreamed || session.hasReadDatabase())))) {
       commitHeaders =
           formatHeaders(
               List.of(

@@ -21,7 +21,12 @@ class RecordingConnectionTest {
     "true, COPY product FROM STDIN, 1",
     "true, EXECUTE raise_prices, 1",
     "true, ALTER TABLE product DROP price, 1",
-    "true, SELECT CASE WHEN true THEN copy END FROM product, 0"
+    "true, SELECT CASE WHEN true THEN copy END FROM product, 0",
+    "true, select count(id) from product where title like (?||?) limit (1), 0",
+    "true, SELECT ROUND(price) FROM product WHERE extract(year FROM now()) BETWEEN (1) AND (2), 0",
+    "true, SELECT round(raise_price(1)), 1",
+    "true, SELECT shop.count(1), 1",
+    "true, SELECT \"Count\"(1), 1"
   })
   void reportsStatementThatCanCommit(boolean autoCommit, String sql, int expectedCount)
       throws SQLException {

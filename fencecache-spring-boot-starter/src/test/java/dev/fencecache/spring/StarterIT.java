@@ -113,7 +113,7 @@ import org.springframework.web.servlet.mvc.method.annotation.StreamingResponseBo
 /** A second client stands in for SQL: the application's own client learns of its writes late. */
 class StarterIT {
   private static final int EDIT_COUNT = 20;
-  private static final String ALL_READERS = "fencecache.cookie.mode=all-readers";
+  private static final String WRITERS_ONLY = "fencecache.cookie.mode=writers-only";
 
   record Product(BigDecimal listPrice, Instant updatedAt) {}
 
@@ -168,20 +168,18 @@ class StarterIT {
 
   @Test
   void showsEditAfterSlowResponseRestoresOlderToken() {
-    webRunner
-        .withPropertyValues(ALL_READERS)
-        .run(
-            context -> {
-              var browser = new Browser(context);
-              for (int count = 1; count <= EDIT_COUNT; count++) {
-                browser.readCount();
-                Cookie olderToken = browser.cookies.get("fencecache_session");
-                browser.sendRequest("/edit");
-                browser.cookies.put(olderToken.getName(), olderToken);
+    webRunner.run(
+        context -> {
+          var browser = new Browser(context);
+          for (int count = 1; count <= EDIT_COUNT; count++) {
+            browser.readCount();
+            Cookie olderToken = browser.cookies.get("fencecache_session");
+            browser.sendRequest("/edit");
+            browser.cookies.put(olderToken.getName(), olderToken);
 
-                assertThat(browser.readCount()).isEqualTo(count);
-              }
-            });
+            assertThat(browser.readCount()).isEqualTo(count);
+          }
+        });
   }
 
   @Test
@@ -216,28 +214,41 @@ class StarterIT {
 
   @ParameterizedTest
   @ValueSource(strings = {"/count", "/count-from-client", "/download", "/events", "/redirect"})
-  void setsNoCookieForAnonymousRead(String path) {
+  void setsNoCookieForAnonymousReadWithWritersOnly(String path) {
+    writer.commitValue("count", "7", Codec.UTF_8);
+    webRunner
+        .withPropertyValues(WRITERS_ONLY)
+        .run(
+            context -> {
+              MockHttpServletResponse response = new Browser(context).sendRequest(path);
+
+              assertThat(response.getStatus()).isIn(200, 302);
+              assertThat(response.getHeaders("Set-Cookie")).isEmpty();
+            });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/count, 2", "/count-from-client, 2", "/redirect, 0"})
+  void setsCookiesForAnonymousRequestOnlyIfItReads(String path, int expectedCount) {
     writer.commitValue("count", "7", Codec.UTF_8);
     webRunner.run(
-        context -> {
-          MockHttpServletResponse response = new Browser(context).sendRequest(path);
-
-          assertThat(response.getStatus()).isIn(200, 302);
-          assertThat(response.getHeaders("Set-Cookie")).isEmpty();
-        });
+        context ->
+            assertThat(new Browser(context).sendRequest(path).getCookies()).hasSize(expectedCount));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"/commit-in-session?count=1", "/commit-with-client?count=1", "/edit"})
   void startsSessionWithFirstWrite(String path) {
-    webRunner.run(
-        context -> {
-          var browser = new Browser(context);
-          browser.sendRequest(path);
+    webRunner
+        .withPropertyValues(WRITERS_ONLY)
+        .run(
+            context -> {
+              var browser = new Browser(context);
+              browser.sendRequest(path);
 
-          assertThat(browser.readCount()).isOne();
-          assertThat(browser.cookies).containsKey("fencecache_session");
-        });
+              assertThat(browser.readCount()).isOne();
+              assertThat(browser.cookies).containsKey("fencecache_session");
+            });
   }
 
   @ParameterizedTest
@@ -267,18 +278,16 @@ class StarterIT {
 
   @Test
   void returnsNoOlderVersionFromClientBeanThanFromTemplate() {
-    webRunner
-        .withPropertyValues(ALL_READERS)
-        .run(
-            context -> {
-              var browser = new Browser(context);
-              for (int count = 1; count <= EDIT_COUNT; count++) {
-                assertThat(browser.readNumber("/read-new-count")).isEqualTo(count);
-                for (int index = 0; index < 5; index++) {
-                  assertThat(browser.readNumber("/count-from-client")).isEqualTo(count);
-                }
-              }
-            });
+    webRunner.run(
+        context -> {
+          var browser = new Browser(context);
+          for (int count = 1; count <= EDIT_COUNT; count++) {
+            assertThat(browser.readNumber("/read-new-count")).isEqualTo(count);
+            for (int index = 0; index < 5; index++) {
+              assertThat(browser.readNumber("/count-from-client")).isEqualTo(count);
+            }
+          }
+        });
   }
 
   @Test
@@ -308,48 +317,43 @@ class StarterIT {
   @ParameterizedTest
   @ValueSource(strings = {"/commit-in-session?count=", "/read-new-count?count="})
   void keepsFloorOfResponseThatASlowOneOverwrites(String path) {
-    webRunner
-        .withPropertyValues(ALL_READERS)
-        .run(
-            context -> {
-              var browser = new Browser(context);
-              for (int count = 1; count <= EDIT_COUNT; count++) {
-                browser.readCount();
-                writer.commitValue("other", "1", Codec.UTF_8);
-                MockHttpServletResponse slowResponse =
-                    browser.fetchResponse(HttpMethod.GET, "/other");
-                browser.sendRequest(path + count);
-                String floor = browser.cookies.get("fencecache_session").getValue();
-                browser.storeCookies(slowResponse);
+    webRunner.run(
+        context -> {
+          var browser = new Browser(context);
+          for (int count = 1; count <= EDIT_COUNT; count++) {
+            browser.readCount();
+            writer.commitValue("other", "1", Codec.UTF_8);
+            MockHttpServletResponse slowResponse = browser.fetchResponse(HttpMethod.GET, "/other");
+            browser.sendRequest(path + count);
+            String floor = browser.cookies.get("fencecache_session").getValue();
+            browser.storeCookies(slowResponse);
 
-                assertThat(getHighestFloor(browser.sendRequest("/token").getContentAsString()))
-                    .isGreaterThanOrEqualTo(getHighestFloor(floor));
-                assertThat(browser.cookies).hasSize(2);
-              }
-            });
+            assertThat(getHighestFloor(browser.sendRequest("/token").getContentAsString()))
+                .isGreaterThanOrEqualTo(getHighestFloor(floor));
+            assertThat(browser.cookies).hasSize(2);
+          }
+        });
   }
 
   @ParameterizedTest
   @CsvSource({"24, 8", "200, 1"})
   void boundsMarkersOfConcurrentResponsesAndKeepsTheirFloors(int requestCount, int roundCount) {
-    webRunner
-        .withPropertyValues(ALL_READERS)
-        .run(
-            context -> {
-              var browser = new Browser(context);
-              for (int round = 0; round < roundCount; round++) {
-                var responses = new ArrayDeque<MockHttpServletResponse>();
-                for (int index = 0; index < requestCount; index++) {
-                  responses.push(browser.fetchResponse(HttpMethod.GET, "/read-new-count"));
-                }
-                String floor = responses.getFirst().getCookie("fencecache_session").getValue();
-                responses.forEach(browser::storeCookies);
+    webRunner.run(
+        context -> {
+          var browser = new Browser(context);
+          for (int round = 0; round < roundCount; round++) {
+            var responses = new ArrayDeque<MockHttpServletResponse>();
+            for (int index = 0; index < requestCount; index++) {
+              responses.push(browser.fetchResponse(HttpMethod.GET, "/read-new-count"));
+            }
+            String floor = responses.getFirst().getCookie("fencecache_session").getValue();
+            responses.forEach(browser::storeCookies);
 
-                assertThat(browser.cookies).hasSizeLessThan(48);
-                assertThat(getHighestFloor(browser.sendRequest("/token").getContentAsString()))
-                    .isGreaterThanOrEqualTo(getHighestFloor(floor));
-              }
-            });
+            assertThat(browser.cookies).hasSizeLessThan(48);
+            assertThat(getHighestFloor(browser.sendRequest("/token").getContentAsString()))
+                .isGreaterThanOrEqualTo(getHighestFloor(floor));
+          }
+        });
   }
 
   @Test
