@@ -1,6 +1,7 @@
 package dev.fencecache.postgres;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -36,6 +37,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -60,7 +63,7 @@ class ListingDifferentialIT extends PostgresFixture {
   private static final int WRITER_COUNT = 3;
   private static final int TRANSACTIONS_PER_PHASE = 25;
   private static final int PRODUCT_COUNT = 12;
-  private static final int MAX_CHUNK_SIZE = 3;
+  private static final int MAX_CHUNK_SIZE = 2;
 
   /** Every stored time is a multiple of this, so the clock changes no result in between. */
   private static final long TICK_MILLIS = 250;
@@ -167,12 +170,25 @@ class ListingDifferentialIT extends PostgresFixture {
     runSql("SELECT fencecache.append_batch(0, 0)");
     var writtenStates = new HashSet<String>();
 
-    for (String firstState : List.of("clearing", "pruning")) {
+    for (String firstState : List.of("clearing", "pruning", "pruning")) {
       insertRows(random);
+      changeOwnSchema(
+          "UPDATE fencecache.listing SET state = 'catching_up' WHERE state = 'current'");
+      runSteps(() -> 1000, _ -> {});
       changeOwnSchema(
           "SELECT fencecache.request_rebuild(key_prefix, '%s') FROM fencecache.listing"
               .formatted(firstState));
-      writtenStates.addAll(rebuildInSmallChunks(random));
+      runSteps(
+          () -> 1 + random.nextInt(MAX_CHUNK_SIZE),
+          states -> {
+            // The writes stop after the last scan, since small chunks may never catch up with them.
+            if (!states.equals(Set.of("catching_up"))) {
+              writtenStates.addAll(states);
+              runRandomWrite(DELETES, random);
+              runRandomWrite(DELETES, random);
+              runRandomWrite(WRITES, random);
+            }
+          });
       copyState(connection);
       origin = startPrimaryOrigin();
       cache.clear();
@@ -191,36 +207,25 @@ class ListingDifferentialIT extends PostgresFixture {
     assertThat(writtenStates).contains("clearing", "pruning", "scanning", "catching_up");
   }
 
-  /** Returns the states that a listing had during a write. */
-  private Set<String> rebuildInSmallChunks(Random random) throws SQLException {
-    var writtenStates = new HashSet<String>();
+  /** Runs a step of each listing in turn until all are awaited. The handler precedes each turn. */
+  private void runSteps(IntSupplier chunkSizes, Consumer<Set<String>> stateHandler)
+      throws SQLException {
     String query =
         "SELECT key_prefix, state FROM fencecache.listing WHERE NOT fencecache.is_awaited(state) ORDER BY 1";
     List<Row> listings;
     while (!(listings = Sql.queryRows(connection, query)).isEmpty()) {
-      List<String> states = listings.stream().map(row -> row.getString("state")).toList();
-      // The writes stop after the last scan, since such small chunks may never catch up with them.
-      if (!states.stream().allMatch("catching_up"::equals)) {
-        writtenStates.addAll(states);
-        runRandomWrite(DELETES, random);
-        runRandomWrite(WRITES, random);
-      }
+      stateHandler.accept(listings.stream().map(row -> row.getString("state")).collect(toSet()));
       for (Row listing : listings) {
-        ListingFixture.runStep(
-            connection, listing.getString("key_prefix"), 1 + random.nextInt(MAX_CHUNK_SIZE));
+        ListingFixture.runStep(connection, listing.getString("key_prefix"), chunkSizes.getAsInt());
       }
     }
-    return writtenStates;
   }
 
-  private void runRandomWrite(List<String> writes, Random random) throws SQLException {
+  private void runRandomWrite(List<String> writes, Random random) {
     try {
       runSql(fillValues(writes.get(random.nextInt(writes.size())), random));
     } catch (SQLException e) {
-      // A duplicate key.
-      if (!Sql.hasState(e, "23505")) {
-        throw e;
-      }
+      assertThat(e.getSQLState()).as("a duplicate key, not %s", e).isEqualTo("23505");
     }
   }
 
