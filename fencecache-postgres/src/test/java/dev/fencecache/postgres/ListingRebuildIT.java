@@ -96,6 +96,7 @@ class ListingRebuildIT extends ListingFixture {
   @Test
   void leavesListingThatIsBehindToOtherOrigin() throws SQLException {
     beginTransaction(BEGIN_SQL);
+    runSql("SET lock_timeout = 200; SET statement_timeout = '10s'");
 
     assertThat(
             queryLong(
