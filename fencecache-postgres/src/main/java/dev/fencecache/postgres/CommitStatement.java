@@ -140,7 +140,8 @@ final class CommitStatement {
       SELECT fencecache.require_current_tables(?::uuid, ?::text[]),
              fencecache.set_commit_durability(CASE WHEN ?::boolean THEN 'local' END);
       SELECT ARRAY(SELECT key FROM fencecache.outbox
-                    WHERE transaction_id = pg_current_xact_id_if_assigned() LIMIT ?) AS keys,
+                    WHERE transaction_id = pg_current_xact_id_if_assigned() AND NOT fencecache.is_edit_key(key)
+                    LIMIT ?) AS keys,
              concat(current_setting('fencecache.table_markers', true)) AS table_markers,
              fencecache.has_unrecorded_keys(), (SELECT id FROM fencecache.history) AS history_id,
              CASE WHEN ?::boolean THEN pg_current_xact_id_if_assigned()::text END AS harmless_id

@@ -26,6 +26,8 @@ final class ScriptPlanner {
            recorder AS (SELECT oid, prosrc FROM pg_proc WHERE oid = to_regproc('fencecache.' || ?)),
            attached AS (SELECT t.* FROM pg_trigger t JOIN recorder ON recorder.oid = tgfoid)
       SELECT EXISTS (TABLE root) AS has_table, (SELECT prosrc FROM recorder) AS body,
+             ARRAY(SELECT attname::text FROM root JOIN pg_constraint ON conrelid = root.oid AND contype = 'p'
+                     JOIN pg_attribute ON attrelid = root.oid AND attnum = ANY (conkey)) AS primary_key_names,
              EXISTS (SELECT tgrelid FROM attached EXCEPT TABLE member) AS is_on_other_table,
              EXISTS (TABLE member EXCEPT SELECT tgrelid FROM attached
                       WHERE tgname = 'fencecache_record_write' AND tgenabled = 'A'
@@ -195,13 +197,13 @@ final class ScriptPlanner {
   }
 
   private void planTrigger(TableName table) throws SQLException {
-    var function = new TriggerFunction(table, definitions);
     Row state =
         Sql.queryRow(
             connection,
             Sql.wrapInTransaction(TRIGGER_QUERY),
             table.toSql(),
             table.toTriggerFunction());
+    var function = new TriggerFunction(table, definitions, state.getStrings("primary_key_names"));
     boolean hasTable = state.isTrue("has_table");
     boolean mustDrop = !function.isNeeded() || state.isTrue("is_on_other_table");
     int statementCount = triggerStatements.size();
@@ -217,14 +219,16 @@ final class ScriptPlanner {
                   columnNames.toArray(String[]::new),
                   table.toSql())
               .getStrings("numbers");
-      columnStatements.add(Scripts.storeTriggerColumns(table, columnNumbers, columnNames));
       String body = function.createBody(columnNumbers);
       if (catalog.isOutdated()
           || isSchemaAltered
           || mustDrop
           || !body.equals(state.findString("body"))) {
         triggerStatements.add(Scripts.createFunction(table, body));
+        columnStatements.add(
+            "SELECT fencecache.expire_view_permits('%s');\n".formatted(table.toTriggerFunction()));
       }
+      columnStatements.add(Scripts.storeTriggerColumns(table, columnNumbers, columnNames));
       if (!catalog.isInstalled() || (hasTable && mustDrop) || state.isTrue("lacks_trigger")) {
         triggerStatements.add(Scripts.createTrigger(table));
       }

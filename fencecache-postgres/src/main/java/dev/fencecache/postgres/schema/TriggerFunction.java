@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * be schema-qualified, and it must not cast a column, since users can define casts.
  */
 final class TriggerFunction {
-  /** Allows for a million rows that are each part of three keys. */
+  /** Allows for a million rows that each write three keys. */
   private static final int MAX_TRANSACTION_WRITE_COUNT = 3_000_000;
 
   private static final String INSERT_INTO_OUTBOX =
@@ -43,33 +43,51 @@ final class TriggerFunction {
   private static final String PLAN_ERRORS =
       "syntax_error_or_access_rule_violation OR invalid_schema_name OR internal_error";
 
-  private record Use(Definition definition, Source source, int sourceIndex) {
-    boolean isListing() {
-      return definition instanceof CachedView view && view.listing() != null;
-    }
+  /** What a write is recorded as, in the order of the array {@code keys}. */
+  private enum Kind {
+    TABLE,
+    VIEW,
+    EDIT,
+    LISTING
   }
+
+  private record Use(Kind kind, Definition definition, Source source, int sourceIndex) {}
 
   private final TableName table;
 
-  /** A cached table, if there is one, precedes the views, and those precede the listings. */
+  /** Sorted by their kind. */
   private final List<Use> uses;
 
-  TriggerFunction(TableName table, Collection<Definition> definitions) {
+  /** {@code primaryKeyNames} is empty if the table has no primary key. */
+  TriggerFunction(
+      TableName table, Collection<Definition> definitions, List<String> primaryKeyNames) {
     this.table = table;
-    uses =
+    List<Use> readers =
         definitions.stream()
             .flatMap(TriggerFunction::streamUses)
             .filter(use -> use.source.table().equals(table))
-            .sorted(
-                Comparator.<Use, Boolean>comparing(use -> use.definition instanceof CachedView)
-                    .thenComparing(Use::isListing))
+            .sorted(Comparator.comparing(Use::kind))
             .toList();
+    Source tableSource =
+        !readers.isEmpty() && readers.getFirst().kind == Kind.TABLE
+            ? readers.getFirst().source
+            : null;
+    List<Source> viewSources =
+        readers.stream().filter(use -> use.kind != Kind.TABLE).map(Use::source).toList();
+    Stream<Use> edits =
+        EditSources.listSources(tableSource, viewSources, primaryKeyNames).stream()
+            .map(source -> new Use(Kind.EDIT, readers.getLast().definition, source, 0));
+    uses = Stream.concat(readers.stream(), edits).sorted(Comparator.comparing(Use::kind)).toList();
   }
 
   private static Stream<Use> streamUses(Definition definition) {
     List<Source> sources = definition.listSources();
+    Kind kind =
+        definition instanceof CachedView view
+            ? (view.listing() == null ? Kind.VIEW : Kind.LISTING)
+            : Kind.TABLE;
     return IntStream.range(0, sources.size())
-        .mapToObj(index -> new Use(definition, sources.get(index), index));
+        .mapToObj(index -> new Use(kind, definition, sources.get(index), index));
   }
 
   boolean isNeeded() {
@@ -271,7 +289,7 @@ final class TriggerFunction {
 
   /** Records the two keys of each use from {@code firstIndex}. */
   private String createViewStatements(int firstIndex) {
-    int listingIndex = (int) uses.stream().filter(use -> !use.isListing()).count();
+    int listingIndex = (int) uses.stream().filter(use -> use.kind != Kind.LISTING).count();
     var statements = new StringBuilder();
     if (listingIndex > firstIndex) {
       statements.append(
@@ -295,7 +313,7 @@ final class TriggerFunction {
   private static String createViewInsert(String keys) {
     return """
         IF pg_catalog.int4gt(pg_catalog.num_nonnulls(VARIADIC %1$s), 0) THEN
-          %2$sSELECT %3$s, w.key, true
+          %2$sSELECT %3$s, w.key, NOT fencecache.is_edit_key(w.key)
             FROM (SELECT pg_catalog.unnest(%1$s)) w (key) WHERE %4$s ON CONFLICT DO NOTHING;
         END IF;
       """
@@ -327,7 +345,7 @@ final class TriggerFunction {
     } else {
       changeTest = "true";
     }
-    if (use.definition instanceof CachedView && !use.isListing()) {
+    if (use.kind == Kind.VIEW) {
       changeTest = "(%s OR %s)".formatted(changeTest, createRedundantCommitTest(oldRow, newRow));
     }
     return changeTest;
@@ -344,11 +362,19 @@ final class TriggerFunction {
 
   private static String createKey(Use use, String row, String condition) {
     KeyColumns key = use.source.key();
+    String qualifier = row + ".";
+    String expression =
+        switch (use.kind) {
+          case TABLE, VIEW -> key.createKeyExpression(use.definition.keyPrefix(), qualifier);
+          case LISTING -> key.createKeyExpression("", qualifier);
+          case EDIT ->
+              "fencecache.format_edit_key('%s', %s)"
+                  .formatted(
+                      use.source.table().toTriggerFunction(),
+                      key.createKeyExpression(key.names().toString(), qualifier));
+        };
     return "CASE WHEN %s AND %s THEN %s END"
-        .formatted(
-            key.createNotNullTest(row + "."),
-            condition,
-            key.createKeyExpression(use.isListing() ? "" : use.definition.keyPrefix(), row + "."));
+        .formatted(key.createNotNullTest(qualifier), condition, expression);
   }
 
   /** Compares bytes: {@code json} has no equality, and 1.0 equals 1.00 but prints differently. */

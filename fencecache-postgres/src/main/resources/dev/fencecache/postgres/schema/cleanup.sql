@@ -18,7 +18,7 @@ BEGIN
   WITH deleted AS (
     DELETE FROM fencecache.outbox WHERE ctid = ANY (row_ids)
     RETURNING key, write_number, coalesce(permit_number, write_number) AS edit_number,
-              CASE WHEN NOT is_view THEN write_number END AS locked_number)
+              CASE WHEN NOT is_view AND NOT fencecache.is_edit_key(key) THEN write_number END AS locked_number)
   MERGE INTO fencecache.write_summary s
   USING (SELECT key, max(write_number), max(edit_number), array_agg(locked_number),
                 CASE WHEN row_count < page_size THEN max(locked_number) END

@@ -302,6 +302,10 @@ BEGIN
       is_ordered := classified.is_ordered;
     END IF;
   END IF;
+  -- Only an ordered stage gives its permit to other keys than those that it names.
+  IF has_permits AND NOT is_ordered THEN
+    is_ordered := fencecache.has_view_only_columns(key_prefixes);
+  END IF;
   IF is_shared AND exclusive_prefixes IS NOT NULL THEN
     RETURN QUERY
       SELECT transaction_index, 'NOT_SHAREABLE', '{}'::bigint[], '{}'::bigint[], false,

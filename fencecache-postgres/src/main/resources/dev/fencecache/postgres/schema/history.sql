@@ -105,7 +105,9 @@ BEGIN
   IF current_setting('fencecache.offset_sum', true) <> '' THEN
     PERFORM set_config('fencecache.truncated_prefixes', (fencecache.list_truncated_prefixes() || key_prefix)::text, true)
        FROM fencecache.cached_table t
-      WHERE CASE WHEN (schema_name, table_name) = (TG_TABLE_SCHEMA, TG_TABLE_NAME) THEN fencecache.is_tracked(t) END;
+      WHERE CASE WHEN key_prefix IN (SELECT s.key_prefix FROM fencecache.source_table s
+                                      WHERE (s.schema_name, s.table_name) = (TG_TABLE_SCHEMA, TG_TABLE_NAME))
+                 THEN fencecache.is_tracked(t) END;
   END IF;
   RETURN NULL;
 END $$;

@@ -174,6 +174,7 @@ DECLARE
   last_write text[] := coalesce(nullif(after_cursor, ''), '{0,0}');
   previous fencecache.batch;
   batch fencecache.batch;
+  row_count integer;
   write_count integer := 0;
 BEGIN
   SELECT * INTO previous FROM fencecache.batch WHERE position <= after_position
@@ -185,21 +186,21 @@ BEGIN
     SELECT * INTO batch FROM fencecache.batch WHERE position > page_position ORDER BY position LIMIT 1;
     EXIT WHEN NOT FOUND;
     page_position := page_position + 1;
-    SELECT coalesce(array_agg(key), '{}'),
-           coalesce(array_agg(write_id), '{}'),
-           ARRAY[max(transaction_id)::text, (array_agg(write_id))[count(*)]::text]
-      INTO keys, write_ids, last_write
+    SELECT coalesce(array_agg(key) FILTER (WHERE NOT fencecache.is_edit_key(key)), '{}'),
+           coalesce(array_agg(write_id) FILTER (WHERE NOT fencecache.is_edit_key(key)), '{}'),
+           ARRAY[max(transaction_id)::text, (array_agg(write_id))[count(*)]::text], count(*)
+      INTO keys, write_ids, last_write, row_count
       FROM fencecache.list_writes(previous.snapshot, batch.snapshot, last_write[1]::xid8, last_write[2]::bigint)
      WHERE NOT batch.is_every_key;
-    write_count := write_count + cardinality(keys);
+    write_count := write_count + row_count;
     prefixes := '{}';
     causes := '{}';
     next_cursor := last_write;
-    IF cardinality(keys) < fencecache.get_page_size()
+    IF row_count < fencecache.get_page_size()
        OR page_position >= batch.position - cardinality(batch.changed_prefixes[2:]) THEN
       prefixes := batch.changed_prefixes;
       causes := batch.causes;
-      IF batch.is_every_key OR cardinality(keys) = fencecache.get_page_size() THEN
+      IF batch.is_every_key OR row_count = fencecache.get_page_size() THEN
         prefixes := prefixes || ''::text;
         causes := causes || 'more writes than one batch can list'::text;
       END IF;

@@ -1,5 +1,26 @@
 -- A permit is a draw of the sequence write_number. A key's edit number is the highest among its
 -- writes, each of which has its permit's number or else its write number.
+--
+-- A write to rows or columns that only views cache has no table key, so the trigger records an edit key for it.
+-- That is compared like the key of a row that a cascade wrote, and has the floors of all of its table's prefixes.
+
+-- Whether a write to one of these tables can itself have an edit key.
+CREATE OR REPLACE FUNCTION fencecache.has_view_only_columns(key_prefixes text[]) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM fencecache.cached_table t JOIN fencecache.source_table s USING (schema_name, table_name)
+     WHERE t.key_prefix = ANY (key_prefixes) AND t.column_names IS NOT NULL
+       AND (s.has_all_columns OR NOT s.column_names <@ t.column_names));
+END $$;
+
+-- Follows the replacement of a trigger function, whose predecessor can have recorded the same edits under other keys.
+CREATE OR REPLACE FUNCTION fencecache.expire_view_permits(function_name name) RETURNS void LANGUAGE sql AS $$
+  SELECT fencecache.lock_log();
+  UPDATE fencecache.cached_table SET permit_floor = fencecache.get_next_write_number()
+   WHERE key_prefix IN (SELECT key_prefix FROM fencecache.source_table WHERE trigger_function = function_name)
+     AND definition::json ->> 'kind' = 'view';
+$$;
 
 -- A permit ends with its history, so a draw need not be durable. With harmless_ids, there is no row if
 -- the next round could expire the permits.
@@ -47,41 +68,67 @@ $$;
 -- Aborts the transaction unless the table's edit numbers and floor cover all other transactions' changes. One
 -- without outbox rows raises the floor only in the next round, and this transaction's own change to the catalog
 -- would hide it. Only a TRUNCATE of the whole table has a trigger that looks between its lock and its change.
+-- A view with a recorded problem caches nothing, and must not stop the writes of other tables.
 CREATE OR REPLACE FUNCTION fencecache.require_recorded_changes(cached fencecache.cached_table, is_tracked boolean)
 RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  IF (is_tracked OR cached.key_prefix = ANY (fencecache.list_truncated_prefixes())) IS NOT TRUE THEN
+  IF (is_tracked OR cached.key_prefix = ANY (fencecache.list_truncated_prefixes())
+      OR (cached.definition::json ->> 'kind' = 'view' AND fencecache.find_problem(cached.fingerprint) IS NOT NULL))
+     IS NOT TRUE THEN
     RAISE serialization_failure USING MESSAGE = format(
-      'table=%I was altered or its trigger is not enabled; run "fencecache postgres check". A trigger of a write'
-      ' with a permit can truncate a whole cached table, but cannot alter it or its partitions', cached.table_name);
+      'a table of key_prefix=%s was altered or its trigger is not enabled; run "fencecache postgres check". A trigger of a write'
+      ' with a permit can truncate a whole cached table, but cannot alter it or its partitions', cached.key_prefix);
   END IF;
 END $$;
+
+-- An insert has no conflict with a delete that its snapshot cannot see. This trigger has the latest snapshot; see
+-- describe_latest_foreign_objects.
+CREATE OR REPLACE FUNCTION fencecache.reject_unseen_edits() RETURNS trigger
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF EXISTS (SELECT FROM fencecache.outbox own
+              WHERE transaction_id = pg_current_xact_id()
+                AND permit_number < (SELECT foreign_edit_number FROM fencecache.summarize_writes(own.key))) THEN
+    RAISE serialization_failure USING MESSAGE = 'a later edit was committed during the commit';
+  END IF;
+  RETURN NULL;
+END $$;
+
+CREATE OR REPLACE TRIGGER guard_edits BEFORE UPDATE ON fencecache.snapshot_child
+WHEN (current_setting('fencecache.checks_edits', true) = 'on') EXECUTE FUNCTION fencecache.reject_unseen_edits();
 
 -- Whether a trigger or cascade under a permit has written a row that has a later edit. It runs after the
 -- last trigger, when those rows' keys are locked. In a group, another transaction can have made that edit.
 CREATE OR REPLACE FUNCTION fencecache.has_superseded_indirect_write(writes fencecache.api_write[])
 RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
+  edit_prefix_length CONSTANT integer := length(fencecache.get_edit_prefix(repeat('0', 32)));
   written record;
 BEGIN
   FOR written IN
     SELECT t AS cached, fencecache.is_tracked(t) AS is_tracked,
            has_later_edit OR min_number <= t.permit_floor AS is_superseded
-      FROM (SELECT (SELECT max(key_prefix) FROM fencecache.cached_table WHERE key_prefix <= own.key),
+      FROM (SELECT CASE WHEN fencecache.is_edit_key(own.key) THEN left(own.key, edit_prefix_length)
+                        ELSE (SELECT max(key_prefix) FROM fencecache.cached_table WHERE key_prefix <= own.key) END,
                    min(own.permit_number),
                    bool_or(own.permit_number < (SELECT edit_number FROM fencecache.summarize_writes(own.key)))
               FROM (SELECT key, min(permit_number) AS permit_number FROM fencecache.outbox
                      WHERE transaction_id = pg_current_xact_id_if_assigned() AND permit_number IS NOT NULL
                      GROUP BY key) own
               LEFT JOIN (SELECT key_prefix || primary_key FROM unnest(writes)) named (key) USING (key)
-             WHERE named.key IS NULL GROUP BY 1) indirect (key_prefix, min_number, has_later_edit)
-      JOIN fencecache.cached_table t USING (key_prefix)
+             WHERE named.key IS NULL GROUP BY 1) indirect (prefix, min_number, has_later_edit)
+      JOIN fencecache.cached_table t ON t.key_prefix = ANY (indirect.prefix || ARRAY(
+        SELECT key_prefix FROM fencecache.source_table WHERE fencecache.get_edit_prefix(trigger_function) = indirect.prefix))
   LOOP
     IF written.is_superseded THEN
       RETURN true;
     END IF;
     PERFORM fencecache.require_recorded_changes(written.cached, written.is_tracked);
   END LOOP;
+  IF FOUND AND current_setting('transaction_isolation') <> 'read committed' THEN
+    PERFORM set_config('fencecache.checks_edits', 'on', true), fencecache.describe_latest_foreign_objects('{}'),
+            set_config('fencecache.checks_edits', '', true);
+  END IF;
   RETURN false;
 END $$;
 
@@ -91,25 +138,29 @@ CREATE OR REPLACE FUNCTION fencecache.has_superseded_bulk_write(own_number bigin
 LANGUAGE plpgsql AS $$
 DECLARE
   cached fencecache.cached_table;
-  end_key text;
 BEGIN
   FOR cached IN
-    SELECT * FROM fencecache.cached_table t
-     WHERE definition::json ->> 'kind' <> 'view' AND key_prefix IN (SELECT fencecache.list_unrecorded_prefixes())
+    SELECT * FROM fencecache.cached_table WHERE key_prefix IN (SELECT fencecache.list_unrecorded_prefixes())
   LOOP
     IF current_setting('transaction_isolation') <> 'read committed' THEN
       RAISE serialization_failure USING MESSAGE = format(
-        'a write with a permit can truncate or alter table=%I only at isolation=read committed', cached.table_name);
+        'a write with a permit can truncate or alter a table of key_prefix=%s only at isolation=read committed',
+        cached.key_prefix);
     END IF;
     -- The floor is read after the check, since a round can run in between.
     PERFORM fencecache.require_recorded_changes(cached, fencecache.is_tracked(cached));
-    end_key := cached.key_prefix || repeat(E'\U0010FFFF', 256);
     IF own_number <= (SELECT permit_floor FROM fencecache.cached_table WHERE key_prefix = cached.key_prefix)
-       OR EXISTS (SELECT FROM fencecache.outbox WHERE key BETWEEN cached.key_prefix AND end_key
-                     AND coalesce(permit_number, write_number) > own_number AND transaction_id <> pg_current_xact_id()
-                  UNION ALL
-                  SELECT FROM fencecache.write_summary
-                   WHERE key BETWEEN cached.key_prefix AND end_key AND edit_number > own_number) THEN
+       OR EXISTS (
+         SELECT FROM (SELECT cached.key_prefix WHERE cached.definition::json ->> 'kind' <> 'view'
+                      UNION ALL
+                      SELECT fencecache.get_edit_prefix(trigger_function) FROM fencecache.source_table
+                       WHERE key_prefix = cached.key_prefix) prefixes (prefix),
+                     concat(prefix, repeat(E'\U0010FFFF', 256)) end_key, LATERAL (
+           SELECT FROM fencecache.outbox WHERE key BETWEEN prefix AND end_key
+              AND coalesce(permit_number, write_number) > own_number AND transaction_id <> pg_current_xact_id()
+           UNION ALL
+           SELECT FROM fencecache.write_summary WHERE key BETWEEN prefix AND end_key AND edit_number > own_number
+           LIMIT 1) later_edit) THEN
       RETURN true;
     END IF;
   END LOOP;

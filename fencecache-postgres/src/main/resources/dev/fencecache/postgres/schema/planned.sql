@@ -135,7 +135,8 @@ BEGIN
     RETURN;
   END IF;
   LOOP
-    SELECT (array_agg(key))[:max_key_count] AS keys, count(*) FILTER (WHERE key = own_key) AS write_count,
+    SELECT (array_agg(key) FILTER (WHERE NOT fencecache.is_edit_key(key)))[:max_key_count] AS keys,
+           count(*) FILTER (WHERE key = own_key) AS write_count,
            max(write_id) FILTER (WHERE key = own_key) AS write_id, bool_or(key <> own_key AND NOT is_view) AS has_others
       INTO own FROM fencecache.outbox WHERE transaction_id = pg_current_xact_id();
     EXIT WHEN own.write_count > 0;

@@ -1,8 +1,27 @@
 -- A key's version is its highest write number plus its number of writes, over its summary and its
 -- outbox rows. It depends only on the set of visible writes, and rises whenever that set grows.
 --
--- An outbox row has is_view unless its writer held the key's lock. Such rows commit in any order, so they
--- count until they are deleted. The others are in the summary once they are below its folded_number.
+-- The writer of an outbox row with is_view, or with an edit key, did not hold the key's lock. Such rows commit
+-- in any order, so they count until they are deleted. The others are in the summary once they are below its
+-- folded_number.
+
+-- An edit key gives an edit number to the rows and columns that only views cache; see permit.sql. It is never
+-- in the log. It has the reserved table's prefix, so its summary is collected like that of an absent row.
+CREATE OR REPLACE FUNCTION fencecache.is_edit_key(key text) RETURNS boolean LANGUAGE sql IMMUTABLE AS $$
+  SELECT pg_catalog.starts_with(key, '__fencecache:edit/')
+$$;
+
+-- Returns the prefix of the edit keys of the table with this trigger function.
+CREATE OR REPLACE FUNCTION fencecache.get_edit_prefix(trigger_function text) RETURNS text LANGUAGE sql IMMUTABLE AS $$
+  SELECT pg_catalog.textcat('__fencecache:edit/', pg_catalog.right(trigger_function, 8))
+$$;
+
+-- A hash bounds the key's length. A collision can only make a write superseded.
+CREATE OR REPLACE FUNCTION fencecache.format_edit_key(trigger_function text, row_key text) RETURNS text
+LANGUAGE sql IMMUTABLE AS $$
+  SELECT pg_catalog.textcat(fencecache.get_edit_prefix(trigger_function),
+                            pg_catalog.to_hex(pg_catalog.hashtextextended(row_key COLLATE pg_catalog."C", 0::bigint)))
+$$;
 
 -- Returns the odd number between the last draw and the next. It draws none, because nextval would
 -- replace the lastval() from which an application or its trigger takes the id of the row that it
