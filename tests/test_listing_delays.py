@@ -51,3 +51,19 @@ def test_sync_before_read_of_other_table_waits_for_no_step(database: Database, c
         connection.execute_command("DB.SYNC")
 
     assert time.monotonic() - start_time < 0.05
+
+
+@expect_failure("the ranges of ended transactions include the aborted ones")
+def test_round_skips_changes_of_aborted_transaction(directory: Path, database: Database, cluster: Cluster) -> None:
+    database.run_sql("CREATE TABLE product (id int PRIMARY KEY)")
+    views_file = directory / "views.json"
+    views_file.write_text(json.dumps({"views": VIEWS}))
+    cluster.run_command("postgres", "install", "--url", database.url, "--views", views_file)
+    with database.open_session() as session:
+        session.execute("SET fencecache.is_own_write = on; UPDATE fencecache.listing SET state = 'current'")
+        session.execute("BEGIN; INSERT INTO product SELECT generate_series(1, 40); ROLLBACK")
+
+        session.execute("BEGIN; SET LOCAL enable_seqscan = off; SELECT fencecache.list_outdated_listings()")
+
+        visited_count_query = "SELECT pg_stat_get_xact_tuples_returned('fencecache.listing_change_order'::regclass)"
+        assert session.execute(visited_count_query).fetchone() == (0,)

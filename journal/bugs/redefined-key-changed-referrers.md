@@ -4,5 +4,5 @@
 - **Symptom:** After a view took another column of the same type as its key, the installed views that reference it showed the row with that column's value.
 - **Cause:** `ReferenceCheck` compared only types.
 - **Fix:** `install` refuses the change unless the referrers are installed with it. A renamed column needs no such step.
-- **Test:** `ViewEvaluationIT.redefinesKeyOfReferencedViewOnlyWithItsReferrers`.
+- **Test:** `RedefinitionIT.redefinesKeyOfReferencedViewOnlyWithItsReferrers`.
 - **Cost:** None.

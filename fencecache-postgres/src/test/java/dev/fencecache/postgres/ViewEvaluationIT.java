@@ -217,25 +217,6 @@ class ViewEvaluationIT extends ListingFixture {
             "v:other:count", "0"));
   }
 
-  @Test
-  void redefinesKeyOfReferencedViewOnlyWithItsReferrers() throws SQLException {
-    runSql("ALTER TABLE seller ADD code integer UNIQUE");
-    installViews(CATALOG_VIEWS);
-    String target =
-        "\"seller\": {\"table\": \"seller\", \"key\": [\"code\"], \"columns\": [\"name\"]}";
-
-    assertThatThrownBy(() -> installViews(target))
-        .hasMessageContainingAll("view=page: reference=seller", "key=[id]", "key=[code]");
-
-    installViews(
-        target
-            + ", \"page\": {\"table\": \"product\", \"columns\": [], \"reference\": {\"seller\": {\"view\": \"seller\", \"on\": [\"rank\"]}}}");
-    runSql("UPDATE seller SET code = 5; ALTER TABLE seller RENAME code TO number");
-    installViews(target.replace("code", "number"));
-    assertThat(readFresh(startPrimaryOrigin(), "page:42"))
-        .isEqualTo("{\"seller\":{\"name\":\"Acme\"}}");
-  }
-
   private void createTiers(String channelType) throws SQLException {
     runSql(
         """

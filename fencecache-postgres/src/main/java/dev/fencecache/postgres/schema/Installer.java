@@ -185,7 +185,7 @@ public final class Installer {
         requested.add(DefinitionCheck.inspectAgain(connection, installed));
       }
     }
-    ReferenceCheck.checkRedefinedKeys(connection, catalog, requested);
+    RedefinitionCheck.checkRedefinitions(connection, catalog, requested);
     for (Definition installed : catalog.definitions()) {
       if (installed instanceof CachedView view
           && view.hasUnpairedEmbed()

@@ -30,14 +30,13 @@ final class ListingScripts {
     return joinStatements(
         definitions,
         scripts ->
+            scripts.dropObjects()
+                + """
+            DELETE FROM fencecache.listing_change WHERE key_prefix = %1$s;
+            DELETE FROM fencecache.listing_progress WHERE key_prefix = %1$s;
+            DELETE FROM fencecache.listing_summary WHERE starts_with(key, %1$s);
             """
-            DROP FUNCTION IF EXISTS %1$s, %1$s_begin;
-            DROP TABLE IF EXISTS %1$s;
-            DELETE FROM fencecache.listing_change WHERE key_prefix = %2$s;
-            DELETE FROM fencecache.listing_progress WHERE key_prefix = %2$s;
-            DELETE FROM fencecache.listing_summary WHERE starts_with(key, %2$s);
-            """
-                .formatted(scripts.table.toSql(), scripts.quotePrefix()));
+                    .formatted(scripts.quotePrefix()));
   }
 
   /** Follows {@link #dropEntries} under the log's lock. */
@@ -65,8 +64,18 @@ final class ListingScripts {
         .collect(Collectors.joining());
   }
 
+  private String dropObjects() {
+    return """
+        DROP FUNCTION IF EXISTS %1$s, %1$s_begin;
+        DROP TABLE IF EXISTS %1$s;
+        """
+        .formatted(table.toSql());
+  }
+
+  /** The restore of an older dump can have left the objects of a listing with this name. */
   private String createListing() {
-    return table.createDefinition()
+    return dropObjects()
+        + table.createDefinition()
         + createFunction("_begin", "listing-begin-template.sql")
         + createFunction("", "listing-template.sql")
         + """

@@ -1,9 +1,6 @@
 package dev.fencecache.postgres.schema;
 
 import dev.fencecache.postgres.schema.CachedView.Reference;
-import dev.fencecache.postgres.schema.JoinGraph.Column;
-import java.sql.Connection;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -27,40 +24,7 @@ final class ReferenceCheck {
     check.viewsByName.values().forEach(check::checkView);
   }
 
-  /**
-   * Throws {@link IllegalArgumentException} if a requested view takes other columns of its table as
-   * its key, while an installed view that is not requested refers to it by the former ones. A
-   * former column that no longer exists has been renamed or replaced.
-   */
-  static void checkRedefinedKeys(
-      Connection connection, TableCatalog catalog, List<Definition> requested) throws SQLException {
-    Map<String, CachedView> requestedByName = mapViews(requested);
-    Map<String, CachedView> installedByName = mapViews(catalog.definitions());
-    for (CachedView view : installedByName.values()) {
-      for (Reference reference : view.listAllReferences()) {
-        CachedView former = installedByName.get(reference.viewName());
-        CachedView target = requestedByName.get(reference.viewName());
-        if (!requestedByName.containsKey(view.name())
-            && former != null
-            && target != null
-            && former.table().equals(target.table())
-            && !former.key().names().equals(target.key().names())
-            && hasColumns(connection, target, former.key().names())) {
-          throw new IllegalArgumentException(
-              "%s: reference=%s has on=%s for key=%s of %s, which would become key=%s; install both views together"
-                  .formatted(
-                      view.describeName(),
-                      reference.name(),
-                      reference.key().names(),
-                      former.key().names(),
-                      target.describeName(),
-                      target.key().names()));
-        }
-      }
-    }
-  }
-
-  private static Map<String, CachedView> mapViews(List<Definition> definitions) {
+  static Map<String, CachedView> mapViews(List<Definition> definitions) {
     var viewsByName = new TreeMap<String, CachedView>();
     for (Definition definition : definitions) {
       if (definition instanceof CachedView view) {
@@ -68,23 +32,6 @@ final class ReferenceCheck {
       }
     }
     return viewsByName;
-  }
-
-  /** Returns whether the tables of {@code view} have the columns {@code paths}. */
-  private static boolean hasColumns(Connection connection, CachedView view, List<String> paths)
-      throws SQLException {
-    List<Join> joins = view.listing() == null ? List.of() : view.listing().joins();
-    for (String path : paths) {
-      Column column = Column.parsePath(joins.stream().map(Join::name).toList(), path);
-      TableName table =
-          column.sourceIndex() == 0 ? view.table() : joins.get(column.sourceIndex() - 1).table();
-      if (!new TableInspector(connection, table.toSql())
-          .listColumnNames()
-          .contains(column.name())) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private void checkView(CachedView view) {

@@ -112,6 +112,7 @@ final class ScriptPlanner {
       parts.add("SELECT fencecache.update_truncate_triggers();\n");
       parts.addAll(planDefinitions(stored, replaced));
       parts.addAll(columnStatements);
+      parts.add("SELECT fencecache.drop_orphaned_objects();\n");
       parts.add("SELECT fencecache.register_objects();\n");
       requested.forEach(
           definition -> parts.add(Scripts.callWithPrefix("require_no_problem", definition)));

@@ -124,6 +124,31 @@ BEGIN
   END IF;
 END $$;
 
+-- Drops the generated objects that no definition owns. The restore of an older dump leaves those that
+-- were installed after it.
+CREATE OR REPLACE FUNCTION fencecache.drop_orphaned_objects() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  statement text;
+BEGIN
+  FOR statement IN
+    SELECT format('DROP FUNCTION %s CASCADE', oid::regprocedure) FROM pg_proc
+     WHERE pronamespace = 'fencecache'::regnamespace AND proname ~ '^(record|listing)_[0-9a-f]{32}(_begin)?$'
+       AND replace(proname, '_begin', '') NOT IN (
+             SELECT trigger_function::text FROM fencecache.source_table
+             UNION ALL SELECT refresh_function::text FROM fencecache.listing)
+    UNION ALL
+    SELECT format('DROP TABLE %s', oid::regclass) FROM pg_class
+     WHERE relnamespace = 'fencecache'::regnamespace AND relname ~ '^listing_[0-9a-f]{32}$'
+       AND relname NOT IN (SELECT refresh_function FROM fencecache.listing)
+  LOOP
+    EXECUTE statement;
+  END LOOP;
+  IF FOUND THEN
+    PERFORM fencecache.update_truncate_triggers();
+    DELETE FROM fencecache.listing_change WHERE key_prefix NOT IN (SELECT key_prefix FROM fencecache.listing);
+  END IF;
+END $$;
+
 -- Gives our objects to the schema's owner, whichever role runs the script, and stores their state.
 CREATE OR REPLACE FUNCTION fencecache.register_objects() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
