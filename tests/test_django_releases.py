@@ -159,6 +159,25 @@ def test_two_releases_read_their_own_views(directory: Path, database: Database, 
     wait_until(lambda: new.evaluate_expression(READ_NEW) == "8 [4, 5, 6]", "the new release keeps its views")
 
 
+def test_deployments_of_two_schemas_keep_their_own_views(
+    directory: Path, database: Database, cluster: Cluster
+) -> None:
+    releases = {schema: Release(directory / schema, database, VIEWS) for schema in ["public", "second"]}
+    database.run_sql("CREATE SCHEMA second")
+    for number, (schema, release) in enumerate(releases.items()):
+        (release.directory / "settings.py").write_text(
+            SETTINGS + f'DATABASES["default"]["OPTIONS"] = {{"options": "-c search_path={schema}"}}')
+        release.run_command("migrate", "--run-syncdb")
+        database.run_sql(f"INSERT INTO {schema}.shop_product VALUES (1, {number}, true)")
+        release.run_action("install")
+        release.run_action("prune")
+    cluster.start_nodes("--postgres-url", database.url)
+
+    for number, release in enumerate(releases.values()):
+        release.environment |= describe_gateway(cluster)
+        assert release.evaluate_expression("ProductPage.get(pk=1).number") == str(number)
+
+
 def test_installs_with_role_and_server_of_django_connection(directory: Path, database: Database) -> None:
     release = Release(directory / "release", database, VIEWS)
     database.run_sql('CREATE ROLE "shop owner" SUPERUSER')

@@ -19,7 +19,7 @@ from shop.cache_views import ProductPage
 from shop.models import Category, Image, Product
 
 from fencecache import RejectedError, UnavailableError
-from fencecache.django import database, open_scope
+from fencecache.django import database, open_scope, reading
 
 TAKE_READER_LOCK = "SELECT fencecache.read_values('{}', 2)"
 
@@ -132,6 +132,12 @@ def test_discards_late_answer(product: Product, has_written: bool) -> None:
             product.save()
         with pytest.raises(UnavailableError, match="timeout_s=3"):
             ProductPage.get(pk=product.pk)
+
+
+def test_probes_after_fallback_outside_a_scope(product: Product) -> None:
+    with mock.patch.object(reading, "record_database_read") as record_database_read, use_fallback():
+        ProductPage.get(pk=product.pk)
+    record_database_read.assert_called_once()
 
 
 def test_leaves_transaction_and_its_snapshot_alone(product: Product, other_session: Any) -> None:

@@ -17,7 +17,7 @@ from django.db.models import F, Prefetch
 from django.db.models.expressions import RawSQL
 from django.test.utils import override_settings
 from proxy import reserve_closed_port
-from shop.generated_views import FILTERED, KEYED, ORDERED, TIME, ItemsByLabel, ShelfByEmail, ShelfPage
+from shop.generated_views import FILTERED, KEYED, ORDERED, TIME, ItemsByLabel, ListedShelf, ShelfByEmail, ShelfPage
 from shop.models import Item, Seller, Shelf
 
 from fencecache.django import open_scope
@@ -111,6 +111,7 @@ def test_keys(shelves: list[Shelf]) -> None:
     for label in VALUES["label"]:
         assert ItemsByLabel.get(label=label).items == list(Item.objects.filter(label=label).order_by("pk")[:24])
     assert ShelfByEmail.get_many(["ida", "other", "ANN@shop", "Ida"]) == shelves[::-1]
+    assert ListedShelf.get_many([shelves[0].pk]) == []
 
 
 def test_queries_that_derive_from_an_embed(shelves: list[Shelf]) -> None:

@@ -143,6 +143,11 @@ def test_refuses_field_with_own_lookup(attributes: dict[str, Any]) -> None:
         test_names_invalid_field(View, attributes, "lookup=IExact")
 
 
+def test_refuses_date_comparison_with_now_outside_utc() -> None:
+    with override_settings(USE_TZ=False):
+        test_names_invalid_field(View, {"model": Item, "where": {"day__lte": NOW}}, "needs a UTC connection")
+
+
 def test_digest_covers_referenced_view() -> None:
     def get_digest(seller_fields: list[str]) -> str:
         try:

@@ -57,6 +57,11 @@ class ShelfByEmail(View):
     key = ["email"]
 
 
+class ListedShelf(View):
+    model = Shelf
+    where = {"pk__in": [0]}
+
+
 class ShelfPage(View):
     model = Shelf
     embed = [Embed("items", where={"score__gt": 0}, order_by=["-score"])]

@@ -6,7 +6,7 @@ from ..client import parse_json
 from ..errors import UnavailableError
 from .conf import get_settings
 from .database import Values, needs_transaction_read, read_fallback, read_in_transaction
-from .scope import current_scope, get_client
+from .scope import current_scope, get_client, record_database_read
 
 
 def read_json(keys: list[str], table_names: list[str]) -> list[Any]:
@@ -17,7 +17,9 @@ def read_json(keys: list[str], table_names: list[str]) -> list[Any]:
 def read_values(keys: list[str], table_names: list[str]) -> Values:
     scope = current_scope.get()
     if scope is not None and scope.has_uncommitted_write() and needs_transaction_read(table_names):
-        return read_in_transaction(keys)
+        values = read_in_transaction(keys)
+        record_database_read()
+        return values
     # After a fallback, waiting for the cache again would delay the request.
     if scope is None or not scope.has_fallen_back:
         try:
@@ -29,5 +31,6 @@ def read_values(keys: list[str], table_names: list[str]) -> Values:
     try:
         return read_fallback(keys)
     finally:
+        record_database_read()
         if scope is not None:
             scope.record_fallback()

@@ -10,6 +10,7 @@ from django.db.models import F, Prefetch, Q
 from .columns import create_converter
 from .key_columns import KeyColumn
 from .paths import PathResolver, get_field, quote_table, split_lookup
+from .tenancy import check_manager, check_router, list_compared_fields
 
 if TYPE_CHECKING:
     from .views import View
@@ -32,9 +33,6 @@ class Selection:
     def __init__(self, model: Any, declaration: Any, connection: Any, key: Sequence[str], is_list: bool) -> None:
         if model._meta.concrete_model._meta.parents or not model._meta.pk.column:
             raise ImproperlyConfigured(f"model={model._meta.label} must have one table and a one-column primary key")
-        if declaration.where is None and model._default_manager.all().query.has_filters():
-            raise ImproperlyConfigured(
-                f"the default manager of model={model._meta.label} filters rows; repeat its conditions in `where`")
         self.model = model
         self.key = list(key)
         self._alias = connection.alias
@@ -72,6 +70,18 @@ class Selection:
             *(source["table"] for source in [self.definition, *paths.joins.values()]),
             *(name for part in parts for name in part.table_names),
         ]
+        self._query = self.create_query({})
+        self._named_fields = {column.model_field for column in self.key_columns}.union(
+            *map(list_compared_fields, self._query.query.where.leaves()))
+
+    def check_orm_context(self) -> None:
+        """Raises if the routers or default managers now select other rows than this selection has."""
+        check_router(self.model, self._alias)
+        check_manager(self.model, self._named_fields)
+        for _, view in self._references:
+            check_router(view.model, self._alias)
+        for embed in self._embeds:
+            embed.check_orm_context()
 
     def _list_fields(self, names: Sequence[str] | None, paths: PathResolver) -> list[Any]:
         all_fields = list(self.model._meta.concrete_fields)
@@ -129,7 +139,6 @@ class EmbeddedSelection(Selection):
         super().__init__(relation.related_model, embed, connection, [relation.field.name], is_list=True)
         if "join" in self.definition:
             raise ImproperlyConfigured(f"embed={embed.relation!r} can filter and sort only by its own fields")
-        self._query = self.create_query({})
 
     def describe_embed(self) -> dict[str, Any]:
         return {("on" if name == "key" else name): value for name, value in self.definition.items()}

@@ -18,6 +18,7 @@ from .conf import get_settings
 from .key_columns import KeyPart
 from .reading import read_json
 from .selection import Embed, Selection
+from .tenancy import check_search_path, get_configured_search_paths
 
 Key = tuple[KeyPart, ...]
 
@@ -60,7 +61,8 @@ class BaseView:
     @cache
     def get_installed_name(cls) -> str:
         """Returns NAME@DIGEST, which denotes only this definition and those of the views that it references."""
-        digest = hashlib.sha256(json.dumps(cls.describe_view(), sort_keys=True).encode()).hexdigest()
+        search_paths = get_configured_search_paths(connections[get_settings().database])
+        digest = hashlib.sha256(json.dumps([cls.describe_view(), search_paths], sort_keys=True).encode()).hexdigest()
         return f"{cls.name}@{digest[:DIGEST_LENGTH]}"
 
     @classmethod
@@ -75,8 +77,10 @@ class BaseView:
     def _read_values(cls, keys: Iterable[Key], *page: int) -> list[Any]:
         name = cls.get_installed_name()
         cache_keys = [format_key(name, *(part.text for part in key), *page) for key in keys]
+        table_names = cls.get_selection().table_names
+        check_search_path(connections[get_settings().database], name, table_names)
         try:
-            values = read_json(cache_keys, cls.get_selection().table_names)
+            values = read_json(cache_keys, table_names)
         except RejectedError as error:
             error.add_note(f"`manage.py fencecache check` tells whether view={name} is installed.")
             raise
@@ -115,6 +119,7 @@ class View(BaseView):
     @classmethod
     def _read_instances(cls, keys: list[Key]) -> list[Any]:
         selection = cls.get_selection()
+        selection.check_orm_context()
         if get_settings().url is not None:
             return [selection.decode_instance(row) for row in cls._read_values(keys) if row is not None]
         query = selection.create_query(
@@ -141,6 +146,7 @@ class ListView(BaseView):
 
     @classmethod
     def get(cls, **key_arguments: Any) -> list[Any]:
+        cls.get_selection().check_orm_context()
         key = cls._parse_key(key_arguments)
         if key is None:
             return []
@@ -177,6 +183,7 @@ class PagedView(BaseView):
 
     @classmethod
     def _read_page(cls, page: int, key_arguments: dict[str, Any]) -> Page:
+        cls.get_selection().check_orm_context()
         key = cls._parse_key(key_arguments)
         if key is None:
             return Page([], 0)
@@ -205,6 +212,7 @@ def check_views(**_: Any) -> list[Any]:
     for view in declared_views.values():
         try:
             view.describe_view()
+            view.get_selection().check_orm_context()
         except ImproperlyConfigured as error:
             errors.append(checks.Error(str(error), obj=view, id="fencecache.E001"))
     return errors

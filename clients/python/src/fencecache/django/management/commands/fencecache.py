@@ -10,14 +10,23 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import quote, urlencode
 
+from django.core.exceptions import ImproperlyConfigured
 from django.core.management.base import BaseCommand, CommandError
 from django.db import connections
 
 from ...conf import get_settings
+from ...tenancy import require_installed_tables
 from ...views import declared_views, describe_views
 
 # Options that libpq and the JDBC driver spell alike.
 SHARED_OPTIONS = ["options", "sslmode", "sslrootcert", "sslcert", "sslkey"]
+LIST_VIEWS = """
+    SELECT left(key_prefix, -1) FROM fencecache.cached_table t
+     WHERE definition::json ->> 'kind' = 'view' AND NOT EXISTS (
+       SELECT FROM fencecache.source_table s
+        WHERE s.key_prefix = t.key_prefix AND s.schema_name <> ALL (current_schemas(false)) AND s.schema_name NOT IN (
+          SELECT nspname FROM unnest(%s::text[]) name, pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+           WHERE c.oid = to_regclass(name)))"""
 
 
 class Command(BaseCommand):  # type: ignore[misc]
@@ -40,6 +49,8 @@ class Command(BaseCommand):  # type: ignore[misc]
                 views_file = Path(directory, "views.json")
                 views_file.write_text(json.dumps({"views": views}))
                 run_program(program, "install", ["--views", str(views_file), *options])
+        if action == "install" and "--dry-run" in options:
+            return
         installed_names = list_installed_views()
         other_names = sorted(installed_names - views.keys())
         outdated_names = [name for name in other_names if name.partition("@")[0] in declared_views]
@@ -48,23 +59,32 @@ class Command(BaseCommand):  # type: ignore[misc]
                 self.stderr.write(f"view={name} is another release's; `prune` uninstalls it")
             elif "@" in name:
                 self.stderr.write(f"view={name} has no class in this project; `prune --view {name}` uninstalls it")
-        if action == "install":
-            return
         if missing_names := sorted(views.keys() - installed_names):
             raise CommandError(f"views={missing_names} are not installed; run `manage.py fencecache install`")
+        check_installed_tables()
         if action == "check":
             run_program(program, "check", options)
-        elif outdated_names or set(options) - {"--dry-run"}:
+        elif action == "prune" and (outdated_names or set(options) - {"--dry-run"}):
             run_program(program, "uninstall", [*(f"--view={name}" for name in outdated_names), *options])
 
 
+def check_installed_tables() -> None:
+    connection = connections[get_settings().database]
+    for view in declared_views.values():
+        try:
+            require_installed_tables(connection, view.get_installed_name(), view.get_selection().table_names)
+        except ImproperlyConfigured as error:
+            raise CommandError(f'{error}; set that path in the database\'s OPTIONS["options"]') from error
+
+
 def list_installed_views() -> set[str]:
+    """Leaves out the views of other schemas, which other deployments of this project can own."""
     with connections[get_settings().database].cursor() as cursor:
         cursor.execute("SELECT to_regclass('fencecache.cached_table')")
         if cursor.fetchone()[0] is None:
             return set()
         cursor.execute(
-            "SELECT left(key_prefix, -1) FROM fencecache.cached_table WHERE definition::json ->> 'kind' = 'view'")
+            LIST_VIEWS, [[name for view in declared_views.values() for name in view.get_selection().table_names]])
         return {name for name, in cursor.fetchall()}
 
 

@@ -1,0 +1,103 @@
+"""Refuses a read for which the ORM would use another database, another schema or further conditions than the view.
+
+Routers, managers and `search_path` can depend on the request, so each read checks them.
+"""
+
+import re
+from collections.abc import Callable
+from functools import cache
+from typing import Any
+
+from django.core.exceptions import ImproperlyConfigured
+from django.db import router
+from django.db.backends.base.base import BaseDatabaseWrapper
+from django.db.backends.signals import connection_created
+from django.db.models import Expression, Manager
+from django.db.models.expressions import Col
+
+from .scope import has_transaction
+
+SEARCH_PATH_CHANGE = re.compile(
+    r"""\s*(SET\s+((SESSION|LOCAL)\s+)?("?search_path|SCHEMA)|SELECT\s+(pg_catalog\.)?set_config\(\s*'search_path)""",
+    re.IGNORECASE)
+LIST_OTHER_TABLES = """
+    WITH RECURSIVE used (prefix) AS (
+      SELECT %s::text COLLATE "C"
+      UNION SELECT unnest(referenced_prefixes) FROM used JOIN fencecache.value_query ON key_prefix = prefix)
+    SELECT name FROM unnest(%s::text[]) name WHERE NOT EXISTS (
+      SELECT FROM used JOIN fencecache.source_table ON key_prefix = prefix
+       WHERE to_regclass(quote_ident(schema_name) || '.' || quote_ident(table_name)) = to_regclass(name))"""
+
+
+def check_router(model: Any, alias: str) -> None:
+    read_alias = router.db_for_read(model)
+    if read_alias != alias and find_primary_alias(model, read_alias) != alias:
+        raise ImproperlyConfigured(
+            f"a router sends model={model._meta.label} to database={read_alias!r}, "
+            f'but views read FENCECACHE["DATABASE"]={alias!r}')
+
+
+@cache
+def find_primary_alias(model: Any, read_alias: str) -> str:
+    """Returns the primary of `read_alias`. It is cached because a router can take the call for a write."""
+    return str(router.db_for_write(model))
+
+
+def check_manager(model: Any, named_fields: set[Any]) -> None:
+    """Requires each field by which the default manager filters now to be one of `named_fields`."""
+    manager = model._default_manager
+    if type(manager).get_queryset is Manager.get_queryset:
+        return
+    for condition in manager.get_queryset().query.where.leaves():
+        fields = list_compared_fields(condition)
+        if not fields or not fields <= named_fields:
+            raise ImproperlyConfigured(
+                f"the default manager of model={model._meta.label} filters rows by "
+                f"{sorted(map(str, fields)) or type(condition).__name__}; repeat that condition in `where`, "
+                "or add its field to `key` if it depends on the request")
+
+
+def list_compared_fields(condition: Any) -> set[Any]:
+    parts = condition.flatten() if isinstance(condition, Expression) else []
+    return {part.target for part in parts if isinstance(part, Col)}
+
+
+def get_configured_search_paths(connection: Any) -> list[str]:
+    return re.findall(r"search_path=((?:\\.|\S)*)", connection.settings_dict["OPTIONS"].get("options", ""))
+
+
+def check_search_path(connection: Any, view_name: str, table_names: list[str]) -> None:
+    """Runs a query only if the connection can have left the search_path with which it was opened."""
+    verified_names = getattr(connection, "fencecache_verified_views", None)
+    # Such a backend can set the path just before a statement.
+    if type(connection)._cursor is not BaseDatabaseWrapper._cursor:
+        verified_names = set()
+    if verified_names is not None and view_name not in verified_names:
+        require_installed_tables(connection, view_name, table_names)
+        # The end of a transaction can restore another path.
+        if not has_transaction(connection):
+            verified_names.add(view_name)
+
+
+def require_installed_tables(connection: Any, view_name: str, table_names: list[str]) -> None:
+    with connection.cursor() as cursor:
+        cursor.execute(LIST_OTHER_TABLES, [f"{view_name}:", table_names])
+        if other_names := [name for name, in cursor.fetchall()]:
+            raise ImproperlyConfigured(
+                f"view={view_name} is not installed on the tables={other_names} that the current search_path selects")
+
+
+def observe_search_path(execute: Callable[..., Any], sql: Any, parameters: Any, is_many: bool, context: Any) -> Any:
+    text = sql.as_string(context["cursor"].cursor) if hasattr(sql, "as_string") else sql
+    if isinstance(text, str) and SEARCH_PATH_CHANGE.match(text):
+        context["connection"].fencecache_verified_views = set()
+    return execute(sql, parameters, is_many, context)
+
+
+def observe_new_connection(connection: Any, **_: Any) -> None:
+    # execute_wrapper() removes the last element when its block ends.
+    if observe_search_path not in connection.execute_wrappers:
+        connection.execute_wrappers.insert(0, observe_search_path)
+
+
+connection_created.connect(observe_new_connection)

@@ -1,0 +1,102 @@
+"""A view must not answer for a request whose ORM queries select other rows."""
+
+from collections.abc import Iterator
+from typing import Any
+from unittest import mock
+from uuid import uuid4
+
+import pytest
+from django.core.exceptions import ImproperlyConfigured
+from django.db import connection, connections, transaction
+from django.db.models import Manager
+from django.test.utils import CaptureQueriesContext, override_settings
+from psycopg import sql
+from shop.cache_views import CategoryListing, ProductBySlug, ProductPage, SellerProducts
+from shop.models import Image, Product
+
+from fencecache.django import open_scope
+from fencecache.django.tenancy import find_primary_alias
+
+
+@pytest.fixture(name="product", autouse=True)
+def create_product() -> Iterator[Product]:
+    with open_scope():
+        yield Product.objects.create(slug=str(uuid4()), price=1)
+    find_primary_alias.cache_clear()
+
+
+@pytest.fixture(name="cursor")
+def create_tenant_schema() -> Iterator[Any]:
+    with connection.cursor() as cursor:
+        cursor.execute("CREATE SCHEMA tenant; CREATE TABLE tenant.shop_seller (LIKE shop_seller)")
+        yield cursor
+        cursor.execute("RESET search_path; DROP SCHEMA tenant CASCADE")
+    vars(connections["default"]).pop("fencecache_verified_views", None)
+
+
+def filter_default_manager(model: Any, **conditions: Any) -> Any:
+    class FilteringManager(Manager):
+        def get_queryset(self) -> Any:
+            return super().get_queryset().filter(**conditions)
+
+    manager = FilteringManager()
+    manager.model = model
+    return mock.patch.dict(vars(model._meta), default_manager=manager)
+
+
+def test_refuses_filter_that_a_manager_adds_later(product: Product) -> None:
+    assert ProductPage.get(pk=product.pk) == ProductBySlug.get(slug=product.slug)
+    with filter_default_manager(Product, seller=7):
+        for read in lambda: ProductPage.get(pk=product.pk), lambda: ProductBySlug.get(slug=product.slug):
+            with pytest.raises(ImproperlyConfigured, match="shop.Product.seller"):
+                read()
+        assert SellerProducts.get(seller=0) == []
+    with filter_default_manager(Product, is_active=True):
+        assert ProductBySlug.get(slug=product.slug) == product
+    with filter_default_manager(Image, rank=1), pytest.raises(ImproperlyConfigured, match="shop.Image.rank"):
+        ProductPage.get(pk=product.pk)
+
+
+def test_refuses_model_of_other_database_but_not_of_replica(product: Product) -> None:
+    def route_to(read_alias: str, write_alias: str) -> Any:
+        router = mock.Mock(**{"db_for_read.return_value": read_alias, "db_for_write.return_value": write_alias})
+        return override_settings(DATABASE_ROUTERS=[router])
+
+    with route_to("replica", "default"):
+        assert ProductBySlug.get(slug=product.slug) == product
+    with route_to("catalog", "catalog"), pytest.raises(ImproperlyConfigured, match="database='catalog'"):
+        CategoryListing.get(category=1)
+
+
+@pytest.mark.parametrize("statement", [
+    "SET search_path = tenant, public",
+    "select set_config('search_path', 'tenant, public', false)",
+    sql.SQL("SET search_path TO {}, public").format(sql.Identifier("tenant")),
+])
+def test_refuses_only_tables_that_search_path_replaces(product: Product, cursor: Any, statement: Any) -> None:
+    cursor.execute("SET search_path = public")
+    ProductPage.get(pk=product.pk)
+    cursor.execute(statement)
+    with transaction.atomic():
+        cursor.execute("SET LOCAL search_path = public")
+        ProductPage.get(pk=product.pk)
+
+    with pytest.raises(ImproperlyConfigured, match="shop_seller"):
+        ProductPage.get(pk=product.pk)
+    ProductBySlug.get(slug=product.slug)
+    with CaptureQueriesContext(connection) as queries:
+        assert ProductBySlug.get(slug=product.slug) == product
+    assert list(queries) == []
+
+
+def test_refuses_search_path_that_a_backend_sets_for_each_cursor(product: Product, cursor: Any) -> None:
+    backend = type(connections["default"])
+    create_cursor = backend._cursor
+
+    def create_tenant_cursor(self: Any, name: str | None = None) -> Any:
+        self.connection.execute("SET search_path = tenant, public")
+        return create_cursor(self, name)
+
+    with mock.patch.object(backend, "_cursor", create_tenant_cursor):
+        with pytest.raises(ImproperlyConfigured, match="shop_seller"):
+            ProductPage.get(pk=product.pk)
