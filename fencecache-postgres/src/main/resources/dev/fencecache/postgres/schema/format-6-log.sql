@@ -27,3 +27,9 @@ CREATE TABLE fencecache.cleanup_cursor (
   to_position bigint,
   last_write text[] NOT NULL
 );
+
+-- A data-only restore must not add a second row. One that did has added rows to other tables too; see guard.sql.
+WITH deleted AS (
+  DELETE FROM fencecache.crash_marker WHERE history_id <> (SELECT id FROM fencecache.history) RETURNING true)
+INSERT INTO fencecache.bulk_write SELECT pg_current_xact_id(), '' FROM deleted LIMIT 1;
+CREATE UNIQUE INDEX crash_marker_single_row ON fencecache.crash_marker ((true));

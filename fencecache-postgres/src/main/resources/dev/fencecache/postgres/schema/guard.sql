@@ -7,10 +7,13 @@ CREATE OR REPLACE FUNCTION fencecache.guard_table() RETURNS trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF current_setting('fencecache.is_own_write', true) = 'on'
-     OR (TG_NAME = 'guard_update' AND current_setting('fencecache.offset_sum', true) <> '') THEN
+     OR (TG_NAME IN ('guard_update', 'guard_insert') AND current_setting('fencecache.offset_sum', true) <> '') THEN
     RETURN NULL;
   ELSIF NOT EXISTS (TABLE fencecache.installation) THEN
     RETURN NULL;  -- A schema-only copy has nothing to protect.
+  ELSIF TG_OP = 'INSERT' AND NOT EXISTS (
+    SELECT FROM fencecache.history WHERE database_identity = fencecache.get_database_identity()) THEN
+    RETURN NULL;  -- A copy is being loaded, and its first round starts a new history.
   ELSIF TG_ARGV[0] = 'refuse' THEN
     RAISE insufficient_privilege USING MESSAGE = format(
       'only fencecache may %s table=fencecache.%I; "fencecache postgres uninstall" removes it',
@@ -264,6 +267,9 @@ BEGIN
          'guard', 'UPDATE OR DELETE OR TRUNCATE', '', 'record'),
         ('{outbox,key_lock}', 'guard', 'DELETE OR TRUNCATE', '', 'record'),
         ('{outbox}', 'guard_update', 'UPDATE', '', 'record'),
+        -- A trigger for inserts into the outbox would slow every write. A restore loads request after it.
+        ('{batch,request}', 'guard_insert', 'INSERT', '', 'record'),
+        ('{write_summary}', 'guard_insert', 'INSERT', '', 'refuse'),
         ('{cached_table,source_table,schema_state}', 'guard', 'UPDATE OR DELETE OR TRUNCATE', '', 'refuse'),
         ('{installation,history,forgotten_request}', 'guard', 'DELETE OR TRUNCATE', '', 'refuse'),
         ('{request}', 'guard', 'TRUNCATE', '', 'refuse'),
