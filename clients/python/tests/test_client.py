@@ -8,6 +8,7 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+import redis
 from proxy import reserve_closed_port, run_proxy
 from shop.models import Note
 
@@ -83,6 +84,18 @@ def test_discards_reply_of_interrupted_read(client: Client) -> None:
         with mock.patch.object(socket.socket, "recv", interrupt_blocking_call), pytest.raises(KeyboardInterrupt):
             reader.get("shop_note:first")
         assert reader.get_json("shop_note:second")["text"] == "second"
+
+
+def test_discards_replies_after_interruption_between_them(client: Client) -> None:
+    """The signal of a task's time limit can do that."""
+    client.put("shop_note:next", encode_note("next"))
+    reader = Client.from_url(os.environ["GATEWAY_URL"], os.environ["CREDENTIAL_FILE"])
+    reader.open_session().get("shop_note:next")
+    with mock.patch.object(redis.Connection, "read_response", side_effect=TimeoutError), pytest.raises(TimeoutError):
+        reader.open_session().get("shop_note:absent")
+    # As if the replies had not arrived yet. redis-py 8 does not look for them at all.
+    with mock.patch.object(redis.Connection, "can_read", return_value=False):
+        assert reader.open_session().get_json("shop_note:next")["text"] == "next"
 
 
 def test_raises_typed_errors(client: Client) -> None:

@@ -14,15 +14,9 @@ import redis
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 
-from .errors import (
-    FenceCacheError,
-    HistoryChangedError,
-    IndeterminateError,
-    OverloadedError,
-    UnavailableError,
-    translate_error,
-)
+from .errors import FenceCacheError, HistoryChangedError, IndeterminateError, OverloadedError, UnavailableError
 from .freshness import is_fresh, read_fresh_replies
+from .transport import run_handshake, send_commands
 from .writes import Command, Delete, Put, list_arguments
 
 MAX_READ_KEY_COUNT = 1000
@@ -70,6 +64,7 @@ class Client:
             # Replaces a pooled connection that a restarted gateway has closed.
             "retry": Retry(NoBackoff(), 1, supported_errors=(redis.ConnectionError,)),
             "retry_on_error": [redis.ConnectionError],
+            "redis_connect_func": run_handshake,
         }
         if credential_file is not None:
             defaults["password"] = Path(credential_file).read_text(encoding="utf-8-sig").strip()
@@ -171,19 +166,7 @@ class Client:
         return check_replies(self._send_commands(commands))
 
     def _send_commands(self, commands: list[Command]) -> list[Any]:
-        """Sends the commands on one connection, and returns a reply or a FenceCacheError for each."""
-        try:
-            if len(commands) == 1:
-                return [self._connection.execute_command(*commands[0])]
-            pipeline = self._connection.pipeline(transaction=False)
-            for command in commands:
-                pipeline.execute_command(*command)
-            replies = pipeline.execute(raise_on_error=False)
-        except redis.DataError as error:
-            raise TypeError(str(error)) from error
-        except redis.RedisError as error:
-            raise translate_error(error) from error
-        return [translate_error(reply) if isinstance(reply, Exception) else reply for reply in replies]
+        return send_commands(self._connection.connection_pool, commands)
 
 
 class Session(Client):
