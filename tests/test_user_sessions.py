@@ -192,7 +192,11 @@ def test_user_reads_own_edits_and_never_goes_backward(shop: Shop) -> None:
 @pytest.mark.parametrize("framework", FRAMEWORKS)
 def test_user_gets_error_and_continues_after_lost_commits(shop: Shop) -> None:
     shop.database.run_program("pg_dump", "--format=custom", "--file=all.dump")
-    expected_results = {"/plain/read": (503, False), "/plain/read-or-placeholder": (200, True)}
+    expected_results = {
+        "/plain/read": (503, False),
+        "/plain/read-or-placeholder": (200, True),
+        "/streamed/read-or-placeholder": (200, True),
+    }
     users = {path: Browser() for path in expected_results}
     for user in users.values():
         EDIT(shop, user)

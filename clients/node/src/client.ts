@@ -7,7 +7,8 @@ import { isFresh, readFreshRows, type RowReply } from "./freshness.js";
 import { joinKeyPrefixes } from "./keys.js";
 import { type Middleware, openRequestSession } from "./own-edits.js";
 import { ReadBatcher, type ValueOutcome } from "./read-batch.js";
-import { COOKIE_MODES, MarkerLimiter, type OwnEditsOptions, SessionCookies } from "./session-cookies.js";
+import { RecentRequests } from "./recent-requests.js";
+import { COOKIE_MODES, type OwnEditsOptions, SessionCookies } from "./session-cookies.js";
 import { Session } from "./session.js";
 
 export interface ClientOptions {
@@ -48,9 +49,9 @@ export class Client extends Commands {
     if (options.cookieMode !== undefined && !COOKIE_MODES.includes(options.cookieMode)) {
       throw new TypeError(`cookieMode=${options.cookieMode} must be one of ${COOKIE_MODES.join(", ")}`);
     }
-    const markerLimiter = new MarkerLimiter();
+    const recentRequests = new RecentRequests();
     return (request, response, next) => {
-      const cookies = new SessionCookies(request, options, markerLimiter);
+      const cookies = new SessionCookies(request, options, recentRequests);
       const session = openRequestSession(this.#sessionConnection, this.commitTimeoutMs, cookies, request, response);
       this.#requestSessions.set(request, session);
       next();

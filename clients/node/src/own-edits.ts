@@ -1,7 +1,7 @@
 import type { IncomingMessage, ServerResponse } from "node:http";
 import onHeaders from "on-headers";
 import type { Command, Connection, Outcome } from "./connection.js";
-import { InvalidTokenError } from "./errors.js";
+import { HistoryChangedError, InvalidTokenError } from "./errors.js";
 import type { SessionCookies } from "./session-cookies.js";
 import { isTokenError, Session } from "./session.js";
 
@@ -27,7 +27,7 @@ export function openRequestSession(
     const headers = [
       // No cookie can follow the headers, so these must assume that the rest of the body reads.
       ...(session.hasWritten || !isBodyComplete() ? cookies.formatCommitHeaders() : []),
-      ...(session.isUsed ? cookies.formatSessionHeaders(session) : []),
+      ...cookies.formatSessionHeaders(session, session.isUsed),
     ];
     if (headers.length > 0) {
       response.appendHeader("Set-Cookie", headers).appendHeader("Cache-Control", "private");
@@ -60,12 +60,12 @@ class RequestSession extends Session {
   constructor(
     connection: Connection,
     commitTimeoutMs: number,
-    { token, needsProbe }: SessionCookies,
+    private readonly cookies: SessionCookies,
     private readonly isWriting: boolean,
   ) {
-    super(connection, commitTimeoutMs, token);
+    super(connection, commitTimeoutMs, cookies.token);
     this.hasWritten = isWriting;
-    if (needsProbe) {
+    if (cookies.needsProbe) {
       this.requireProbe();
     }
   }
@@ -89,6 +89,9 @@ class RequestSession extends Session {
     try {
       return await super.runCall(commands, isCommit);
     } catch (error) {
+      if (error instanceof HistoryChangedError) {
+        this.cookies.recordHistoryChange();
+      }
       if (isTokenError(error)) {
         this.discardToken();
       }

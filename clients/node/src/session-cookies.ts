@@ -7,10 +7,18 @@
 //
 // A slow response can replace a token with an older one. The two ids then differ, or the lost token's marker remains,
 // and the next read probes the primary.
-import { createHash, randomUUID } from "node:crypto";
+import { randomUUID } from "node:crypto";
 import type { IncomingMessage } from "node:http";
 import type { TLSSocket } from "node:tls";
 import { serialize } from "cookie";
+import {
+  computeHash,
+  describeSender,
+  MARKER_AGE_S,
+  MARKER_LENGTH,
+  MAX_MARKER_COUNT,
+  type RecentRequests,
+} from "./recent-requests.js";
 import type { Session } from "./session.js";
 
 export const COOKIE_MODES = ["all-readers", "writers-only"] as const;
@@ -30,38 +38,9 @@ const COOKIE_SYNTAX = /^([^=]+)="?([\w.-]{1,1024})"?$/;
 const NO_OBSERVED_ID = "none";
 /** A write is visible to everybody after 5 s. The rest covers what a response does while it is streamed. */
 const WRITING_COOKIE_AGE_S = 30;
-/** After this time, the staleness bound alone makes every read reflect a token. */
-const MARKER_AGE_S = 6;
-const MARKER_LENGTH = 12;
 const MARKER_SYNTAX = new RegExp(`^[0-9a-f]{${String(MARKER_LENGTH)}}$`);
-const MAX_MARKER_COUNT = 8;
 /** Replaces new markers while there are too many. It matches no token and is never deleted. */
 const OVERFLOW_MARKER = "0".repeat(MARKER_LENGTH);
-const LIMITER_ENTRY_COUNT = 16_384;
-
-function computeHash(text: string): string {
-  return createHash("md5").update(text).digest("hex").slice(0, MARKER_LENGTH);
-}
-
-/**
- * Limits the markers of one user's concurrent requests, none of which shows the others' markers. Confusing two users
- * only costs them probes.
- */
-export class MarkerLimiter {
-  readonly #usages = new Map<number, { requestHash: number; startMs: number; markerCount: number }>();
-
-  tryAcquire({ headers, socket }: IncomingMessage): boolean {
-    const identity = [headers.cookie, headers["user-agent"], headers["x-forwarded-for"], socket.remoteAddress];
-    const requestHash = parseInt(computeHash(identity.join("\n")), 16);
-    const nowMs = performance.now();
-    let usage = this.#usages.get(requestHash % LIMITER_ENTRY_COUNT);
-    if (usage?.requestHash !== requestHash || nowMs - usage.startMs >= MARKER_AGE_S * 1000) {
-      usage = { requestHash, startMs: nowMs, markerCount: 0 };
-      this.#usages.set(requestHash % LIMITER_ENTRY_COUNT, usage);
-    }
-    return ++usage.markerCount <= MAX_MARKER_COUNT;
-  }
-}
 
 /** The cookies of one request, and the `Set-Cookie` headers of its response. */
 export class SessionCookies {
@@ -69,6 +48,7 @@ export class SessionCookies {
   readonly needsProbe: boolean;
   /** Whether the user gets cookies without a write. */
   readonly tracksReads: boolean;
+  readonly #sender: string;
   readonly #prefix: string;
   readonly #commitId: string;
   readonly #sessionValues: string[];
@@ -78,8 +58,9 @@ export class SessionCookies {
   constructor(
     private readonly request: IncomingMessage,
     private readonly options: OwnEditsOptions,
-    private readonly limiter: MarkerLimiter,
+    private readonly recentRequests: RecentRequests,
   ) {
+    this.#sender = describeSender(request);
     this.#prefix = `${options.cookiePrefix ?? "fencecache"}_`;
     // After a change of domain, a name has one value per domain, of which the package `cookie` keeps only one.
     const cookies = new Map<string, string[]>();
@@ -106,19 +87,34 @@ export class SessionCookies {
     return [this.#formatHeader("commit", randomUUID()), this.#formatHeader("writing", "1", WRITING_COOKIE_AGE_S)];
   }
 
+  /** Lets a later response discard the token, in case this one has sent its headers. */
+  recordHistoryChange(): void {
+    if (this.token !== undefined) {
+      this.recentRequests.recordFailedToken(this.#sender, this.token);
+    }
+  }
+
   /** Returns the headers that store the token of `session`, if that has changed. */
-  formatSessionHeaders(session: Session): string[] {
-    const hasObserved = !session.hasUnobservedCommits;
+  formatSessionHeaders(session: Session, isUsed: boolean): string[] {
     const token = session.latestToken ?? "";
+    if (token === this.token && this.recentRequests.hasFailedToken(this.#sender, token)) {
+      return this.#formatTokenHeaders("", false);
+    }
+    return isUsed ? this.#formatTokenHeaders(token, !session.hasUnobservedCommits) : [];
+  }
+
+  #formatTokenHeaders(token: string, hasObserved: boolean): string[] {
     const value = `${hasObserved ? this.#commitId : NO_OBSERVED_ID}.${token}`;
     if (!(token || this.token) || (this.#sessionValues.includes(value) && !this.#hasLostToken)) {
       return [];
     }
-    const mayAddMarker = this.#markers.length <= MAX_MARKER_COUNT && this.limiter.tryAcquire(this.request);
+    const mayAddMarker =
+      this.#markers.length <= MAX_MARKER_COUNT &&
+      this.recentRequests.tryAddMarker(this.#sender, this.request.headers.cookie ?? "");
     const newMarker = mayAddMarker ? computeHash(token) : OVERFLOW_MARKER;
-    const hasHostCookie = this.options.cookieDomain !== undefined && this.#sessionValues.length > 1;
     return [
-      ...(hasHostCookie ? [serialize(`${this.#prefix}session`, "", { maxAge: 0, path: "/" })] : []),
+      // Deletes the host's token, which would stay beside the domain's.
+      ...(this.options.cookieDomain ? [serialize(`${this.#prefix}session`, "", { maxAge: 0, path: "/" })] : []),
       this.#formatHeader("session", value),
       this.#formatHeader(newMarker, "1", MARKER_AGE_S),
       ...this.#markers

@@ -70,7 +70,7 @@ test("refuses an unknown cookie mode", () => {
 
 test("deletes the host's token after a change of domain", async () => {
   const shop = await startShop(connectClient(), { cookieDomain: "shop.example" });
-  const response = await fetch(`${shop}/none`, { headers: { cookie: "fencecache_session=a; fencecache_session=b" } });
+  const response = await fetch(`${shop}/none`, { headers: { cookie: "fencecache_session=a" } });
   assert.equal(response.headers.getSetCookie()[0], "fencecache_session=; Max-Age=0; Path=/");
 });
 

@@ -64,7 +64,7 @@ def test_refuses_read_in_earlier_middleware(path: str) -> None:
 
 def test_deletes_token_of_host_after_change_of_domain(path: str) -> None:
     with override_settings(SESSION_COOKIE_DOMAIN="shop.example"):
-        response = Browser().get(path, HTTP_COOKIE="fencecache_session=a; fencecache_session=b")
+        response = Browser().get(path, HTTP_COOKIE="fencecache_session=a")
     cookies = [cookie for cookie in response.cookies.values() if cookie.key == "fencecache_session"]
     assert [(cookie["domain"], cookie["max-age"]) for cookie in cookies] == [("", 0), ("shop.example", "")]
 

@@ -16,6 +16,7 @@ from shop.models import Note
 
 from fencecache import Client
 from fencecache.django import get_client, open_scope
+from fencecache.django.scope import UnscopedClient, record_database_read
 
 TEXTS = [str(index) for index in range(10)]
 UPDATE = "UPDATE shop_note SET text = %s WHERE id = %s"
@@ -120,6 +121,16 @@ def test_observes_commit_after_read_on_thread_of_same_scope(note_id: str) -> Non
             with transaction.atomic():
                 update_note(note_id, text)
                 run_in_thread(copy_context().run, read_text, note_id)
+            assert read_text(note_id) == text
+
+
+def test_probes_outside_scope_after_read_of_database(note_id: str) -> None:
+    with mock.patch.object(UnscopedClient, "probes_until_s", 0.0), mock.patch("fencecache.django.scope.time") as clock:
+        clock.monotonic.return_value = 1.0
+        for text in TEXTS:
+            read_text(note_id)
+            update_note(note_id, text)
+            record_database_read()
             assert read_text(note_id) == text
 
 

@@ -11,8 +11,6 @@ the next read probes the primary.
 
 import hashlib
 import re
-import threading
-import time
 import uuid
 
 from django.conf import settings
@@ -20,8 +18,8 @@ from django.core.exceptions import ImproperlyConfigured
 from django.http import HttpRequest, HttpResponse
 from django.utils.cache import patch_cache_control
 
-from ..client import Session
 from .conf import get_settings
+from .recent_requests import MAX_MARKER_COUNT, RecentRequests
 from .scope import RECENT_COMMIT_AGE_S, Scope
 
 COOKIE_MODES = ["all-readers", "writers-only"]
@@ -31,10 +29,8 @@ NO_OBSERVED_ID = "none"
 WRITING_COOKIE_AGE_S = 30
 MARKER_LENGTH = 12
 MARKER_SYNTAX = re.compile(f"[0-9a-f]{{{MARKER_LENGTH}}}")
-MAX_MARKER_COUNT = 8
 # Replaces new markers while there are too many. It matches no token and is never deleted.
 OVERFLOW_MARKER = "0" * MARKER_LENGTH
-LIMITER_ENTRY_COUNT = 16_384
 
 
 def get_cookie_mode() -> str:
@@ -48,36 +44,12 @@ def compute_marker(token: str) -> str:
     return hashlib.md5(token.encode(), usedforsecurity=False).hexdigest()[:MARKER_LENGTH]
 
 
-class MarkerLimiter:
-    """Limits the markers of one user's concurrent requests, none of which shows the others' markers.
-
-    Confusing two users only costs them probes. Thread-safe.
-    """
-
-    def __init__(self) -> None:
-        # The hash of the requests, the time of the first, and their count.
-        self._usages = [(0, 0.0, 0)] * LIMITER_ENTRY_COUNT
-        self._lock = threading.Lock()
-
-    def try_acquire(self, request: HttpRequest) -> bool:
-        names = ["HTTP_COOKIE", "HTTP_USER_AGENT", "HTTP_X_FORWARDED_FOR", "REMOTE_ADDR"]
-        request_hash = hash(tuple(map(request.META.get, names)))
-        index = request_hash % LIMITER_ENTRY_COUNT
-        now_s = time.monotonic()
-        with self._lock:
-            previous_hash, start_s, count = self._usages[index]
-            if previous_hash != request_hash or now_s - start_s >= RECENT_COMMIT_AGE_S:
-                start_s, count = now_s, 0
-            self._usages[index] = (request_hash, start_s, count + 1)
-        return count < MAX_MARKER_COUNT
-
-
 class SessionCookies:
     """The cookies of one request, and those of its response."""
 
-    def __init__(self, request: HttpRequest, limiter: MarkerLimiter) -> None:
+    def __init__(self, request: HttpRequest, recent_requests: RecentRequests) -> None:
         self._request = request
-        self._limiter = limiter
+        self._recent_requests = recent_requests
         self._prefix = f"{get_settings().cookie_prefix}_"
         # After a change of domain, a name has one value per domain, of which request.COOKIES keeps only one.
         cookies: dict[str, list[str]] = {}
@@ -99,23 +71,31 @@ class SessionCookies:
         if scope.has_written or scope.has_uncovered_read:
             self._set_cookie(response, "commit", str(uuid.uuid4()))
             self._set_cookie(response, "writing", "1", WRITING_COOKIE_AGE_S)
-        if scope.session is not None:
-            self._write_session(response, scope.session)
-
-    def _write_session(self, response: HttpResponse, session: Session) -> None:
+        session = scope.session
         # Read before the token, which must cover the observation.
-        has_observed = not session.has_unobserved_commits
-        token = session.latest_token or ""
+        has_observed = session is not None and not session.has_unobserved_commits
+        token = self.token if session is None else session.latest_token
+        if token and token == self.token and self._recent_requests.has_failed_token(self._request, token):
+            self._write_session(response, "", has_observed=False)
+        elif session is not None:
+            self._write_session(response, token or "", has_observed)
+
+    def record_history_change(self) -> None:
+        """Lets a later response discard the token, in case this one has sent its headers."""
+        if self.token:
+            self._recent_requests.record_failed_token(self._request, self.token)
+
+    def _write_session(self, response: HttpResponse, token: str, has_observed: bool) -> None:
         value = f"{self._commit_id if has_observed else NO_OBSERVED_ID}.{token}"
         if not (token or self.token) or (value in self._session_values and not self._has_lost_token):
             return
-        if settings.SESSION_COOKIE_DOMAIN and len(self._session_values) > 1:
-            # A response holds one cookie per key, and sends it under its own name.
+        if settings.SESSION_COOKIE_DOMAIN:
+            # Deletes the host's token, which would stay beside the domain's. The key is not the cookie's name.
             response.delete_cookie(f"{self._prefix}session")
             response.cookies[f"{self._prefix}host_session"] = response.cookies.pop(f"{self._prefix}session")
         self._set_cookie(response, "session", value)
-        may_add_marker = len(self._markers) <= MAX_MARKER_COUNT and self._limiter.try_acquire(self._request)
-        new_marker = compute_marker(token) if may_add_marker else OVERFLOW_MARKER
+        has_capacity = len(self._markers) <= MAX_MARKER_COUNT and self._recent_requests.try_add_marker(self._request)
+        new_marker = compute_marker(token) if has_capacity else OVERFLOW_MARKER
         self._set_cookie(response, new_marker, "1", RECENT_COMMIT_AGE_S)
         if has_observed:
             covered_markers = [marker for marker in self._markers if marker not in (new_marker, OVERFLOW_MARKER)]

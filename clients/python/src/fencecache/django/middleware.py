@@ -11,7 +11,8 @@ from django.core.signals import request_finished, request_started
 from django.http import HttpRequest, HttpResponse
 
 from ..errors import HistoryChangedError, OverloadedError, UnavailableError
-from .cookies import MarkerLimiter, SessionCookies, get_cookie_mode
+from .cookies import SessionCookies, get_cookie_mode
+from .recent_requests import RecentRequests
 from .scope import Scope, thread_state
 
 SAFE_METHODS = {"GET", "HEAD", "OPTIONS", "TRACE"}
@@ -23,15 +24,16 @@ class OwnEditsMiddleware:
 
     def __init__(self, get_response: Callable[[HttpRequest], HttpResponse]) -> None:
         self.get_response = get_response
-        self.marker_limiter = MarkerLimiter()
+        self.recent_requests = RecentRequests()
         # Refuses an unknown mode when the server starts.
         get_cookie_mode()
         request_started.connect(record_request_signal)
         request_finished.connect(record_request_signal)
 
     def __call__(self, request: HttpRequest) -> HttpResponse:
-        cookies = SessionCookies(request, self.marker_limiter)
+        cookies = SessionCookies(request, self.recent_requests)
         scope = Scope(cookies.token, cookies.needs_probe, is_writing=request.method not in SAFE_METHODS)
+        scope.on_history_change = cookies.record_history_change
         with scope.activate():
             response = self.get_response(request)
         if response.streaming and getattr(response, "file_to_stream", None) is None:

@@ -33,4 +33,4 @@ def read_values(keys: list[str], table_names: list[str]) -> Values:
     finally:
         record_database_read()
         if scope is not None:
-            scope.record_fallback()
+            scope.has_fallen_back = True

@@ -6,7 +6,7 @@ scope that is active in the process.
 
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import Any
@@ -38,6 +38,7 @@ class RequestSession(Session):
         try:
             return super()._run_call(commands, is_commit)
         except HistoryChangedError:
+            self.scope.on_history_change()
             self.discard_token()
             raise
         except InvalidTokenError:
@@ -79,6 +80,7 @@ class Scope:
         # Whether the user has seen an answer that the session's token may not cover.
         self.has_uncovered_read = False
         self.session: RequestSession | None = None
+        self.on_history_change: Callable[[], None] = lambda: None
         self._token = token
         self._needs_probe = needs_probe
         # Django has one connection per thread. These had a transaction open when they wrote.
@@ -93,10 +95,6 @@ class Scope:
             if has_transaction(connection):
                 self._writing_connections.add(connection)
             self._require_probe()
-
-    def record_fallback(self) -> None:
-        self.has_fallen_back = True
-        self.record_uncovered_read()
 
     def record_uncovered_read(self) -> None:
         self.has_uncovered_read = True

@@ -37,6 +37,49 @@ final class CookieWritingResponse extends HttpServletResponseWrapper {
   }
 
   @Override
+  public void setContentLength(int length) {
+    cookieWriter.run();
+    super.setContentLength(length);
+  }
+
+  @Override
+  public void setContentLengthLong(long length) {
+    cookieWriter.run();
+    super.setContentLengthLong(length);
+  }
+
+  @Override
+  public void setHeader(String name, String value) {
+    prepareHeader(name);
+    super.setHeader(name, value);
+  }
+
+  @Override
+  public void addHeader(String name, String value) {
+    prepareHeader(name);
+    super.addHeader(name, value);
+  }
+
+  @Override
+  public void setIntHeader(String name, int value) {
+    prepareHeader(name);
+    super.setIntHeader(name, value);
+  }
+
+  @Override
+  public void addIntHeader(String name, int value) {
+    prepareHeader(name);
+    super.addIntHeader(name, value);
+  }
+
+  /** A container sends the response once its body has the declared length. */
+  private void prepareHeader(String name) {
+    if (HttpHeaders.CONTENT_LENGTH.equalsIgnoreCase(name)) {
+      cookieWriter.run();
+    }
+  }
+
+  @Override
   public ServletOutputStream getOutputStream() throws IOException {
     return new CookieWritingStream(super.getOutputStream());
   }

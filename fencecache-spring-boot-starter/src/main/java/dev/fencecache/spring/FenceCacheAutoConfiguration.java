@@ -153,6 +153,11 @@ public final class FenceCacheAutoConfiguration {
     }
 
     @Bean
+    ForwardCookieFilter.Registration fenceCacheForwardCookieFilter() {
+      return new ForwardCookieFilter.Registration();
+    }
+
+    @Bean
     @Role(BeanDefinition.ROLE_INFRASTRUCTURE)
     static SessionLocator fenceCacheRequestSessionLocator(ObjectProvider<FenceCacheClient> client) {
       return new SessionLocator(client::getObject, SessionCookieFilter::findRequestSession);

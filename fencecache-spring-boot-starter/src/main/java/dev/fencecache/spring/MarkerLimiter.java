@@ -20,7 +20,11 @@ final class MarkerLimiter {
 
   static int hashRequest(HttpServletRequest request) {
     return Objects.hash(
-        Collections.list(request.getHeaders(HttpHeaders.COOKIE)),
+        Collections.list(request.getHeaders(HttpHeaders.COOKIE)), hashSender(request));
+  }
+
+  static int hashSender(HttpServletRequest request) {
+    return Objects.hash(
         request.getHeader(HttpHeaders.USER_AGENT),
         request.getHeader("X-Forwarded-For"),
         request.getRemoteAddr());

@@ -22,6 +22,7 @@ final class SessionCookieFilter extends OncePerRequestFilter implements Ordered 
   private final FenceCacheClient client;
   private final FenceCacheProperties.Cookie properties;
   private final MarkerLimiter markerLimiter = new MarkerLimiter();
+  private final FailedTokens failedTokens = new FailedTokens();
 
   SessionCookieFilter(FenceCacheClient client, FenceCacheProperties.Cookie properties) {
     this.client = client;
@@ -97,7 +98,8 @@ final class SessionCookieFilter extends OncePerRequestFilter implements Ordered 
   SessionCookies getOrCreateCookies(HttpServletRequest request) {
     SessionCookies cookies =
         findCookies(request)
-            .orElseGet(() -> new SessionCookies(client, properties, markerLimiter, request));
+            .orElseGet(
+                () -> new SessionCookies(client, properties, markerLimiter, failedTokens, request));
     request.setAttribute(ATTRIBUTE_NAME, cookies);
     return cookies;
   }

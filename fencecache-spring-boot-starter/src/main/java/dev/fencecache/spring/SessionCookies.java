@@ -60,6 +60,7 @@ final class SessionCookies {
   private final List<String> sessionValues;
   private final List<String> markers;
   private final boolean hasLostToken;
+  private final @Nullable String failedToken;
   private final UserSession session;
   private final boolean tracksReads;
   private final SingletonSupplier<Boolean> mayAddMarker;
@@ -75,6 +76,7 @@ final class SessionCookies {
       FenceCacheClient client,
       FenceCacheProperties.Cookie properties,
       MarkerLimiter limiter,
+      FailedTokens failedTokens,
       HttpServletRequest request) {
     namePrefix = properties.prefix() + "_";
     domain = properties.domain();
@@ -105,6 +107,9 @@ final class SessionCookies {
             () -> client,
             token,
             hasLostToken || followsWritingRequest || !observedId.equals(commitId));
+    int senderHash = MarkerLimiter.hashSender(request);
+    failedToken = !token.isEmpty() && failedTokens.containsToken(senderHash, token) ? token : null;
+    session.setHistoryChangeListener(() -> failedTokens.recordToken(senderHash, token));
     int requestHash = MarkerLimiter.hashRequest(request);
     mayAddMarker = SingletonSupplier.of(() -> limiter.tryAcquire(requestHash));
     if (!SAFE_METHODS.contains(request.getMethod())) {
@@ -154,7 +159,15 @@ final class SessionCookies {
     }
     Session used = session.findUsedSession();
     if (used != null && (tracksReads || !commitHeaders.isEmpty() || used.hasStartedCommit())) {
-      updateSessionHeaders(used);
+      // Read before the token, which must cover the observation.
+      boolean hasObserved = !used.hasUnobservedCommits();
+      String token = used.exportToken();
+      if (!token.equals(failedToken)) {
+        updateSessionHeaders(token, hasObserved);
+      }
+    }
+    if (failedToken != null && sessionHeaders.isEmpty()) {
+      updateSessionHeaders("", /* hasObserved= */ false);
     }
     List<String> ownHeaders =
         Stream.of(commitHeaders, sessionHeaders).flatMap(List::stream).toList();
@@ -184,10 +197,7 @@ final class SessionCookies {
     return header.split(";", 2)[0];
   }
 
-  private void updateSessionHeaders(Session used) {
-    // Read before the token, which must cover the observation.
-    boolean hasObserved = !used.hasUnobservedCommits();
-    String token = used.exportToken();
+  private void updateSessionHeaders(String token, boolean hasObserved) {
     String value = (hasObserved ? commitId : NO_OBSERVED_ID) + "." + token;
     if (value.equals(encodedSessionValue) || (!hasLostToken && sessionValues.contains(value))) {
       return;
@@ -198,7 +208,8 @@ final class SessionCookies {
             ? OVERFLOW_MARKER
             : computeMarker(token);
     var cookies = new ArrayList<ResponseCookieBuilder>();
-    if (domain != null && sessionValues.size() > 1) {
+    if (domain != null) {
+      // Deletes the host's token, which would stay beside the domain's.
       cookies.add(createCookie("session", "").domain(null).maxAge(0));
     }
     cookies.add(createCookie("session", value));

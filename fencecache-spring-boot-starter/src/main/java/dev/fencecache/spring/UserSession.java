@@ -32,6 +32,7 @@ final class UserSession {
   private volatile boolean hasReadDatabase;
   private volatile boolean isWriting;
   private volatile @Nullable Session session;
+  private volatile Runnable historyChangeListener = () -> {};
 
   /**
    * Resumes a session without I/O.
@@ -69,6 +70,10 @@ final class UserSession {
   void markWriting() {
     isWriting = true;
     recordCommit();
+  }
+
+  void setHistoryChangeListener(Runnable listener) {
+    historyChangeListener = listener;
   }
 
   boolean hasRecordedCommits() {
@@ -113,6 +118,7 @@ final class UserSession {
   /** Lets the user continue if a history change caused {@code error}, which now ends a call. */
   void acknowledgeHistoryChange(Throwable error) {
     if (Refusals.findRefusal(error) instanceof HistoryChangedException) {
+      historyChangeListener.run();
       Session current = session;
       if (current != null) {
         current.acknowledgeHistoryChange();

@@ -21,16 +21,8 @@ class CookieWritingResponseTest {
   }
 
   @Test
-  @SuppressWarnings("NullAway")
   void writesCookiesBeforeEachRedirectOfServlet61() throws IOException {
-    var properties =
-        new FenceCacheProperties.Cookie(
-            "fencecache", null, FenceCacheProperties.CookieMode.ALL_READERS);
-    // No request uses the client.
-    var cookies =
-        new SessionCookies(null, properties, new MarkerLimiter(), new MockHttpServletRequest());
-    var response =
-        new CookieWritingResponse(new ContainerResponse(), () -> events.add("cookies"), cookies);
+    CookieWritingResponse response = createResponse();
 
     response.sendRedirect("/a", 303);
     response.sendRedirect("/b", false);
@@ -39,5 +31,36 @@ class CookieWritingResponseTest {
     assertThat(events)
         .containsExactly(
             "cookies", "/a 303 true", "cookies", "/b 302 false", "cookies", "/c 307 false");
+  }
+
+  @Test
+  void writesCookiesBeforeEachDeclarationOfLength() {
+    CookieWritingResponse response = createResponse();
+
+    response.setContentLength(2);
+    response.setContentLengthLong(2);
+    response.setHeader("Content-Length", "2");
+    response.addHeader("content-length", "2");
+    response.setIntHeader("Content-Length", 2);
+    response.addIntHeader("Content-Length", 2);
+    response.setHeader("Content-Type", "text/plain");
+
+    assertThat(events).hasSize(6);
+  }
+
+  /** No request uses the client. */
+  @SuppressWarnings("NullAway")
+  private CookieWritingResponse createResponse() {
+    var properties =
+        new FenceCacheProperties.Cookie(
+            "fencecache", null, FenceCacheProperties.CookieMode.ALL_READERS);
+    var cookies =
+        new SessionCookies(
+            null,
+            properties,
+            new MarkerLimiter(),
+            new FailedTokens(),
+            new MockHttpServletRequest());
+    return new CookieWritingResponse(new ContainerResponse(), () -> events.add("cookies"), cookies);
   }
 }

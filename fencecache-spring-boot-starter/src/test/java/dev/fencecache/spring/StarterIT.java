@@ -24,6 +24,7 @@ import dev.fencecache.launcher.node.InProcessServer;
 import dev.fencecache.postgres.local.LocalServer;
 import dev.fencecache.transport.PortReservation;
 import jakarta.servlet.AsyncContext;
+import jakarta.servlet.DispatcherType;
 import jakarta.servlet.Filter;
 import jakarta.servlet.GenericServlet;
 import jakarta.servlet.ServletOutputStream;
@@ -488,6 +489,18 @@ class StarterIT {
             });
   }
 
+  @Test
+  void deletesHostOnlyTokenWithFirstTokenOfDomain() {
+    webRunner
+        .withPropertyValues("fencecache.cookie.domain=shop.example")
+        .run(
+            context ->
+                assertThat(
+                        new Browser(context).sendRequest("/count").getCookie("fencecache_session"))
+                    .extracting(Cookie::getDomain, Cookie::getMaxAge)
+                    .containsExactly(null, 0));
+  }
+
   /** Runs {@code handler} behind the filters, without Spring MVC. */
   private static MockHttpServletResponse runServlet(
       WebApplicationContext context,
@@ -504,6 +517,31 @@ class StarterIT {
     var response = new MockHttpServletResponse();
     new MockFilterChain(servlet, Browser.findFilters(context)).doFilter(request, response);
     return response;
+  }
+
+  @Test
+  void setsCookieBeforeForwardEnds() {
+    var request = new MockHttpServletRequest("GET", "/");
+    webRunner.run(
+        context -> {
+          var cookieHeaders = new ArrayList<String>();
+          BiConsumer<ServletRequest, ServletResponse> forwarder =
+              (wrapper, unused) -> {
+                request.setDispatcherType(DispatcherType.FORWARD);
+                CounterController counter = context.getBean(CounterController.class);
+                try {
+                  cookieHeaders.addAll(
+                      runServlet(context, request, (target, response) -> counter.commitEdit())
+                          .getHeaders("Set-Cookie"));
+                } catch (Exception e) {
+                  throw new IllegalStateException(e);
+                }
+              };
+
+          runServlet(context, request, forwarder);
+
+          assertThat(cookieHeaders).anyMatch(header -> header.startsWith("fencecache_commit="));
+        });
   }
 
   @Test
