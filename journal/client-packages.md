@@ -10,7 +10,7 @@ A Django shop needed 65 lines of glue, and a first attempt at it decoded 11 of 2
 | Only a marker cookie, with a probe in each request | Reads can go backward once the marker has expired, and a lost commit goes unnoticed. |
 | **Both: a 30 s marker for edits, and a token for reads** | A write needs no cache, and no order of responses hides an edit. |
 
-Spring's further cookies, which reveal a restored older token, were not copied. So reads are monotonic only between requests that do not overlap, and the manual says so.
+Spring's further cookies, which reveal a restored older token, were not copied. That let reads go backward, and [they were copied later](user-sessions.md).
 
 `DB.SYNC` took no token. A session that exported its probe's token therefore dropped the old one unchecked, and with it the report of a lost commit. It now takes `TOKEN`.
 
