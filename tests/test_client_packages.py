@@ -44,7 +44,7 @@ def test_python_package(directory: Path, database: Database, cluster: Cluster) -
 
     [requirement] = tomllib.loads((source / "pyproject.toml").read_text())["project"]["dependencies"]
     minimum_directory = PROJECT_DIRECTORY / ".tools" / f"redis-py-{requirement.removeprefix('redis>=')}"
-    shutil.copytree(minimum_directory / "redis", site / "redis")
+    shutil.copytree(minimum_directory, site, dirs_exist_ok=True)
     database.run_sql("DELETE FROM shop_note")
     run_program(
         source, environment | describe_gateway(cluster), PYTHON, "-m", "pytest", "--tb=short", "tests/test_client.py",
