@@ -46,7 +46,8 @@ class ConnectionLimitIT extends PostgresFixture {
   }
 
   @Test
-  void resumesRoundsAfterFailureThatClosesTheSharedConnections() throws SQLException {
+  void keepsItsConnectionsAfterFailedRound() throws SQLException {
+    assertThat(origin.readText("product:1")).contains("10");
     runSql("ALTER ROLE clerk CONNECTION LIMIT 0");
     Connection roundBlocker = beginTransaction("SELECT fencecache.lock_log()");
     runSql("UPDATE product SET price = 11");
@@ -55,5 +56,6 @@ class ConnectionLimitIT extends PostgresFixture {
     roundBlocker.rollback();
 
     waitUntil(origin::canProbe);
+    waitUntil(() -> origin.startRead("product:1").handle((answer, _) -> answer != null).join());
   }
 }

@@ -273,8 +273,11 @@ public final class SqlExecutor implements AutoCloseable {
       }
     } else if (!isProbeTask || isBehindPooler || !idleProbeConnection.compareAndSet(null, idle)) {
       idleConnections.addFirst(idle);
+      if (isOutdated) {
+        closeIdleConnections();
+      }
     }
-    if (isOutdated || !isPooling) {
+    if (!isPooling) {
       closeIdleConnections();
     }
   }
@@ -288,7 +291,7 @@ public final class SqlExecutor implements AutoCloseable {
       return idle.connection;
     }
     try {
-      Connection replacement = acquireConnection();
+      Connection replacement = openConnection();
       closeConnection(idle.connection);
       return replacement;
     } catch (SQLException e) {
@@ -306,6 +309,10 @@ public final class SqlExecutor implements AutoCloseable {
       }
       closeConnection(idle.connection);
     }
+    return openConnection();
+  }
+
+  private Connection openConnection() throws SQLException {
     List<String> earlierSettings = settingsCheck.getLatestSettings();
     Connection connection = url.openOriginConnection(timeout);
     openedAtNanosByConnection.put(connection, context.getClock().readNanos());
