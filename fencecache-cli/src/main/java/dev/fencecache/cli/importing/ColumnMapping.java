@@ -4,6 +4,7 @@ import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.text.Utf8;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -61,16 +62,14 @@ record ColumnMapping(@Nullable String keyColumn, String keyPrefix, @Nullable Str
   }
 
   Row createRow(long lineNumber, String keyText, String valueText) {
-    byte[] value;
-    try {
-      value = Utf8.encodeText("the value", valueText);
-    } catch (IllegalArgumentException e) {
-      throw new InputException(lineNumber, e.getMessage(), e);
-    }
-    return createRow(lineNumber, keyText, value);
+    return createRow(lineNumber, keyText, () -> Utf8.encodeText("the value", valueText));
   }
 
   Row createRow(long lineNumber, String keyText, byte[] value) {
+    return createRow(lineNumber, keyText, () -> value);
+  }
+
+  private Row createRow(long lineNumber, String keyText, Supplier<byte[]> valueEncoder) {
     String key = keyPrefix + keyText;
     if (keyText.isEmpty()) {
       throw new InputException(lineNumber, "the key is empty");
@@ -82,6 +81,7 @@ record ColumnMapping(@Nullable String keyColumn, String keyPrefix, @Nullable Str
     try {
       Limits.checkRange(
           "key_bytes", Utf8.encodeText("the key", key).length, 1, Limits.MAX_KEY_BYTES);
+      byte[] value = valueEncoder.get();
       Limits.checkRange("value_bytes", value.length, 0, Limits.MAX_VALUE_BYTES);
       return new Row(lineNumber, key, value);
     } catch (IllegalArgumentException e) {
