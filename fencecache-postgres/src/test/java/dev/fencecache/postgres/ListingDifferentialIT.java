@@ -212,8 +212,9 @@ class ListingDifferentialIT extends PostgresFixture {
       throws SQLException {
     String query =
         "SELECT key_prefix, state FROM fencecache.listing WHERE NOT fencecache.is_awaited(state) ORDER BY 1";
-    List<Row> listings;
-    while (!(listings = Sql.queryRows(connection, query)).isEmpty()) {
+    for (List<Row> listings = Sql.queryRows(connection, query);
+        !listings.isEmpty();
+        listings = Sql.queryRows(connection, query)) {
       stateHandler.accept(listings.stream().map(row -> row.getString("state")).collect(toSet()));
       for (Row listing : listings) {
         ListingFixture.runStep(connection, listing.getString("key_prefix"), chunkSizes.getAsInt());

@@ -26,10 +26,6 @@ class ViewEvaluationIT extends ListingFixture {
       AS $$SELECT string_agg(chr(first_code + floor(random() * code_count)::integer), '') FROM generate_series(1, length)$$;
       """;
 
-  private static final String ORDERED_VIEW =
-      """
-      "v": {"table": "item", "list": true, "key": ["tag"], "columns": ["rank"], "order_by": [%s], "page_size": 9}""";
-
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -236,7 +232,10 @@ class ViewEvaluationIT extends ListingFixture {
   }
 
   private void assertOrder(String sortKeys, String tag, int... ranks) throws SQLException {
-    installViews(ORDERED_VIEW.formatted(sortKeys));
+    installViews(
+        """
+        "v": {"table": "item", "list": true, "key": ["tag"], "columns": ["rank"], "order_by": [%s], "page_size": 9}"""
+            .formatted(sortKeys));
     String items = IntStream.of(ranks).mapToObj("{\"rank\":%s}"::formatted).collect(joining(","));
 
     assertAllEvaluators(
