@@ -20,9 +20,13 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import javax.sql.DataSource;
+import org.apache.commons.logging.LogFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +36,12 @@ import org.jspecify.annotations.Nullable;
 final class DatabaseFallback {
   private static final String QUERY =
       "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SELECT * FROM fencecache.read_values(?, ?)";
-  private static final int QUERY_TIMEOUT_SECONDS = 3;
+
+  // Invariant: below the staleness bound. An answer is at most this old when the caller gets it.
+  private static final int TIMEOUT_SECONDS = 3;
+
+  // Frees the permit of a read whose server is silent, after the query's cancellation has failed.
+  private static final int NETWORK_TIMEOUT_MILLIS = (TIMEOUT_SECONDS + 1) * 1000;
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final String INVALID_KEY_STATE = "22023";
   private static final String READER_LIMIT_STATE = "53400";
@@ -40,14 +49,23 @@ final class DatabaseFallback {
   private final FenceCacheClient client;
   private final DataSource dataSource;
   private final int maxReadCount;
+  private final LongSupplier clock;
 
   // The database enforces the limit. This keeps the excess from waiting for a connection.
   private final Semaphore readPermits;
   private final Executor threads = Executors.newCachedThreadPool(DatabaseFallback::createThread);
   private final AtomicBoolean isProbing = new AtomicBoolean();
+  private final AtomicBoolean hasLoggedFailure = new AtomicBoolean();
   private volatile boolean isCacheUnavailable;
 
   DatabaseFallback(FenceCacheClient client, DataSource dataSource, int maxReadCount) {
+    this(client, dataSource, maxReadCount, System::nanoTime);
+  }
+
+  /** {@code clock} returns monotonic nanoseconds. */
+  DatabaseFallback(
+      FenceCacheClient client, DataSource dataSource, int maxReadCount, LongSupplier clock) {
+    this.clock = clock;
     this.client = client;
     this.dataSource = dataSource;
     this.maxReadCount = maxReadCount;
@@ -70,15 +88,32 @@ final class DatabaseFallback {
     if (!readPermits.tryAcquire()) {
       throw createOverload();
     }
+    List<byte @Nullable []> values = awaitValues(keys);
+    hasLoggedFailure.set(false);
+    session.recordDatabaseRead();
+    return values;
+  }
+
+  /** Releases the caller's permit once the query has ended, which can be after the timeout. */
+  private List<byte @Nullable []> awaitValues(List<String> keys) {
+    long startNanos = clock.getAsLong();
     try {
       List<byte @Nullable []> values =
-          CompletableFuture.supplyAsync(() -> queryValues(keys), threads).join();
-      session.recordDatabaseRead();
+          CompletableFuture.supplyAsync(() -> queryValues(keys), threads)
+              .whenComplete((result, error) -> readPermits.release())
+              .copy()
+              .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+              .join();
+      // This thread can resume long after the answer has arrived.
+      if (clock.getAsLong() - startNanos > TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS)) {
+        throw createTimeout();
+      }
       return values;
     } catch (CompletionException e) {
+      if (e.getCause() instanceof TimeoutException) {
+        throw createTimeout();
+      }
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    } finally {
-      readPermits.release();
     }
   }
 
@@ -108,9 +143,11 @@ final class DatabaseFallback {
       var connection =
           (Connection) Objects.requireNonNull(RecordingConnection.unwrapProxy(recorded));
       boolean wasAutoCommit = connection.getAutoCommit();
+      int previousTimeoutMillis = connection.getNetworkTimeout();
+      connection.setNetworkTimeout(threads, NETWORK_TIMEOUT_MILLIS);
       connection.setAutoCommit(false);
       try (PreparedStatement statement = connection.prepareStatement(QUERY)) {
-        statement.setQueryTimeout(QUERY_TIMEOUT_SECONDS);
+        statement.setQueryTimeout(TIMEOUT_SECONDS);
         statement.setArray(1, connection.createArrayOf("text", keys.toArray()));
         statement.setInt(2, maxReadCount);
         var values = new ArrayList<byte @Nullable []>();
@@ -123,8 +160,11 @@ final class DatabaseFallback {
         }
         return values;
       } finally {
-        connection.rollback();
-        connection.setAutoCommit(wasAutoCommit);
+        if (!connection.isClosed()) {
+          connection.rollback();
+          connection.setAutoCommit(wasAutoCommit);
+          connection.setNetworkTimeout(threads, previousTimeoutMillis);
+        }
       }
     } catch (SQLException e) {
       throw translateFailure(e);
@@ -138,8 +178,20 @@ final class DatabaseFallback {
       return new RequestRejectedException(
           ErrorCode.INVALID_REQUEST, String.valueOf(failure.getMessage()));
     }
-    return new UnavailableException(
-        "the cache is unavailable, and the fallback failed: " + failure.getMessage());
+    return createUnavailable(String.valueOf(failure.getMessage()));
+  }
+
+  private UnavailableException createTimeout() {
+    return createUnavailable("no answer within timeout_seconds=" + TIMEOUT_SECONDS);
+  }
+
+  /** Logs the first failure since a success, because a 503 does not show its reason. */
+  private UnavailableException createUnavailable(String reason) {
+    String message = "the cache is unavailable, and the fallback failed: " + reason;
+    if (hasLoggedFailure.compareAndSet(false, true)) {
+      LogFactory.getLog(DatabaseFallback.class).warn(message);
+    }
+    return new UnavailableException(message);
   }
 
   private OverloadedException createOverload() {
