@@ -9,18 +9,18 @@ import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 
-/** The health indicator in the packages of Spring Boot 3. Reads fail soon after its probe does. */
+/** The health indicator in the packages of Spring Boot 3. */
 @Configuration(proxyBeanMethods = false)
 @ConditionalOnClass(ConditionalOnEnabledHealthIndicator.class)
 final class Boot3HealthConfiguration {
   @Bean
   @ConditionalOnEnabledHealthIndicator("fencecache")
-  HealthIndicator fencecacheHealthIndicator(FenceCacheClient client) {
+  HealthIndicator fencecacheHealthIndicator(
+      FenceCacheClient client, FenceCacheProperties properties) {
     return new AbstractHealthIndicator() {
       @Override
       protected void doHealthCheck(Health.Builder health) {
-        client.openSession().observeDatabaseCommits();
-        health.up();
+        health.withDetails(HealthProbe.probeCache(client, properties)).up();
       }
     };
   }

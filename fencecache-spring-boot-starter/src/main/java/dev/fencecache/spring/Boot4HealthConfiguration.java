@@ -10,19 +10,19 @@ import org.springframework.boot.health.contributor.HealthIndicator;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 
-/** The health indicator in the packages of Spring Boot 4. Reads fail soon after its probe does. */
+/** The health indicator in the packages of Spring Boot 4. */
 @Configuration(proxyBeanMethods = false)
 @ConditionalOnClass(ConditionalOnEnabledHealthIndicator.class)
 @ConditionalOnMissingClass("org.springframework.boot.actuate.health.HealthIndicator")
 final class Boot4HealthConfiguration {
   @Bean
   @ConditionalOnEnabledHealthIndicator("fencecache")
-  HealthIndicator fencecacheHealthIndicator(FenceCacheClient client) {
+  HealthIndicator fencecacheHealthIndicator(
+      FenceCacheClient client, FenceCacheProperties properties) {
     return new AbstractHealthIndicator() {
       @Override
       protected void doHealthCheck(Health.Builder health) {
-        client.openSession().observeDatabaseCommits();
-        health.up();
+        health.withDetails(HealthProbe.probeCache(client, properties)).up();
       }
     };
   }
