@@ -2,7 +2,7 @@ import contextlib
 import subprocess
 import urllib.request
 import zipfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -11,20 +11,23 @@ from harness import FENCECACHE, Cluster, Database
 
 LAUNCH_SCRIPT = """
 set -e; project_directory=$PWD; source scripts/lib/java.sh; select_java
-"$JAVA_HOME/bin/javac" -cp "$0/BOOT-INF/lib/*" -d "$0/classes" "tests/programs/$1.java"
+"$JAVA_HOME/bin/javac" -cp "$0/BOOT-INF/lib/*" -d "$0/classes" "tests/programs/$1.java" $EXTRA_SOURCES
 exec "$JAVA_HOME/bin/java" -Xmx512m -cp "$0/classes:$0/BOOT-INF/lib/*" "$@"
 """
+SHOP_PROJECTS = {3: "examples/catalog", 4: "tools/catalog-boot4"}
 PORT_MESSAGE = "Tomcat started on port "
 
 
 @contextlib.contextmanager
 def run_shop(
-    class_name: str, directory: Path, database: Database, cluster: Cluster, *options: str, timeout_s: int = 60
+    class_name: str, directory: Path, database: Database, cluster: Cluster, *options: str, timeout_s: int = 60,
+    boot_version: int = 3, extra_sources: Sequence[str] = ()
 ) -> Iterator[str]:
     """Runs the application class_name on the libraries of the example shop, and yields its URL."""
-    with zipfile.ZipFile(FENCECACHE.parent / "examples/catalog/target/catalog.jar") as archive:
+    with zipfile.ZipFile(FENCECACHE.parent / SHOP_PROJECTS[boot_version] / "target/catalog.jar") as archive:
         archive.extractall(directory / "shop")
     command = [
+        "env", "EXTRA_SOURCES=" + " ".join(f"tests/programs/{name}.java" for name in extra_sources),
         "bash", "-c", LAUNCH_SCRIPT, str(directory / "shop"), class_name,
         "--server.address=127.0.0.1", "--server.port=0", f"--spring.datasource.url={database.url}",
         f"--fencecache.seeds=127.0.0.1:{cluster.list_nodes('cache')[0]['port']}",

@@ -8,16 +8,13 @@ import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
-import com.fasterxml.jackson.databind.introspect.AnnotatedField;
-import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.introspect.VisibilityChecker;
 import java.io.IOException;
+import java.lang.annotation.Annotation;
 import java.lang.reflect.Executable;
-import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -32,7 +29,7 @@ import org.springframework.util.StringUtils;
 /**
  * Fills {@code addressLine1} also from a column {@code address_line_1} or {@code "addressLine1"},
  * unless an annotation names the property's columns. Jackson expects only {@code address_line1}.
- * Fills a JPA class as JPA does: through its fields, from the columns that {@code @Column} names.
+ * Hides the annotations of a JPA class, which could replace its {@link EntityDeserializer}.
  */
 final class ColumnAliasIntrospector extends JacksonAnnotationIntrospector {
   private static final Pattern DIGIT_SEPARATOR = Pattern.compile("(?<=[a-z])_(?=[0-9])");
@@ -79,13 +76,8 @@ final class ColumnAliasIntrospector extends JacksonAnnotationIntrospector {
   @Override
   public VisibilityChecker<?> findAutoDetectVisibility(
       AnnotatedClass type, VisibilityChecker<?> defaults) {
-    VisibilityChecker<?> checker = defaults;
-    if (JpaMapping.isPersistentClass(type.getRawType())) {
-      checker = defaults.with(Visibility.NONE).withFieldVisibility(Visibility.ANY);
-    } else if (hasOnlyFields(type)) {
-      checker = defaults.withFieldVisibility(Visibility.ANY);
-    }
-    return super.findAutoDetectVisibility(type, checker);
+    return super.findAutoDetectVisibility(
+        type, hasOnlyFields(type) ? defaults.withFieldVisibility(Visibility.ANY) : defaults);
   }
 
   /** Jackson would leave every field of such a class unset that is not public and has no getter. */
@@ -98,38 +90,16 @@ final class ColumnAliasIntrospector extends JacksonAnnotationIntrospector {
                 method -> method.getParameterCount() == 0 || method.getName().equals("equals"));
   }
 
-  /** A {@code @JsonIgnore} on a JPA column describes the application's HTTP API. */
   @Override
-  public boolean hasIgnoreMarker(AnnotatedMember member) {
-    if (!JpaMapping.isPersistentClass(member.getDeclaringClass())) {
-      return super.hasIgnoreMarker(member);
-    }
-    return member.getMember() instanceof Field field
-        && (JpaMapping.isTransient(field)
-            || Modifier.isTransient(field.getModifiers())
-            || (super.hasIgnoreMarker(member) && !JpaMapping.isColumn(field)));
-  }
-
-  @Override
-  public @Nullable PropertyName findNameForDeserialization(Annotated member) {
-    List<String> columnNames = listJpaColumnNames(member);
-    return columnNames.isEmpty()
-        ? super.findNameForDeserialization(member)
-        : PropertyName.construct(columnNames.get(0));
-  }
-
-  private static List<String> listJpaColumnNames(Annotated member) {
-    return member instanceof AnnotatedField field
-        ? JpaMapping.listColumnNames(field.getAnnotated())
-        : List.of();
+  protected <A extends Annotation> @Nullable A _findAnnotation(Annotated element, Class<A> type) {
+    return element instanceof AnnotatedClass
+            && EntityDeserializer.isPersistentClass(element.getRawType())
+        ? null
+        : super._findAnnotation(element, type);
   }
 
   @Override
   public @Nullable List<PropertyName> findPropertyAliases(Annotated member) {
-    List<String> columnNames = listJpaColumnNames(member);
-    if (!columnNames.isEmpty()) {
-      return columnNames.stream().skip(1).map(PropertyName::construct).toList();
-    }
     PropertyName explicitName = findNameForDeserialization(member);
     if (member.hasAnnotation(JsonAlias.class)
         || (explicitName != null && explicitName.hasSimpleName())) {
@@ -155,7 +125,7 @@ final class ColumnAliasIntrospector extends JacksonAnnotationIntrospector {
         .toList();
   }
 
-  private static Stream<String> listAliases(String javaName, boolean needsColumnAlias) {
+  static Stream<String> listAliases(String javaName, boolean needsColumnAlias) {
     String columnName = PropertyNamingStrategies.SnakeCaseStrategy.INSTANCE.translate(javaName);
     return Stream.of(javaName, columnName, columnName.replaceAll("(?<=[a-z])(?=[0-9])", "_"))
         .distinct()

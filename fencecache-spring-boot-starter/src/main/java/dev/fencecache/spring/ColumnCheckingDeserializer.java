@@ -1,5 +1,7 @@
 package dev.fencecache.spring;
 
+import static java.lang.reflect.Modifier.isFinal;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
@@ -13,70 +15,94 @@ import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.impl.SetterlessProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.introspect.AnnotatedField;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.util.NameTransformer;
 import java.io.IOException;
-import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Parameter;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses an object that has no column for one of its type's properties. Jackson would leave that
- * property null, 0 or false, which looks like the row's value.
+ * Refuses an object that has no column for one of its type's properties, or a column for a field
+ * that is no property. Jackson would leave the field null, 0 or false, which looks like the row's
+ * value.
  */
 final class ColumnCheckingDeserializer extends DelegatingDeserializer {
   /** Wraps the deserializer of each class that has properties. */
   static final class Modifier extends BeanDeserializerModifier {
-    private final transient AutoAppliedConverters converters;
-
-    Modifier(AutoAppliedConverters converters) {
-      this.converters = converters;
-    }
-
     @Override
     public JsonDeserializer<?> modifyDeserializer(
         DeserializationConfig config,
         BeanDescription description,
         JsonDeserializer<?> deserializer) {
-      if (!(deserializer instanceof BeanDeserializerBase)) {
-        return deserializer;
+      return deserializer instanceof BeanDeserializerBase
+          ? new ColumnCheckingDeserializer(deserializer, findHiddenFields(config, description))
+          : deserializer;
+    }
+
+    /**
+     * Returns the name of each field that Jackson neither sets nor is told to ignore, by column.
+     */
+    private static Map<String, String> findHiddenFields(
+        DeserializationConfig config, BeanDescription description) {
+      var knownNames = new HashSet<String>();
+      for (BeanPropertyDefinition property : description.findProperties()) {
+        if (property.couldDeserialize()) {
+          knownNames.add(property.getInternalName());
+        }
       }
-      if (JpaMapping.isPersistentClass(description.getBeanClass())) {
-        description.findProperties().stream()
-            .filter(BeanPropertyDefinition::hasField)
-            .forEach(
-                property ->
-                    JpaMapping.checkSupported(
-                        description.getBeanClass(),
-                        property.getField().getAnnotated(),
-                        property.getField().getType(),
-                        converters));
+      knownNames.addAll(description.getIgnoredPropertyNames());
+      knownNames.addAll(
+          config
+              .getAnnotationIntrospector()
+              .findPropertyIgnoralByName(config, description.getClassInfo())
+              .getIgnored());
+      var fieldNames = new HashMap<String, String>();
+      for (AnnotatedField field : description.getClassInfo().fields()) {
+        List<String> columnNames =
+            ColumnAliasIntrospector.listAliases(field.getName(), /* needsColumnAlias= */ true)
+                .toList();
+        if (description.findAnySetterAccessor() == null
+            && !field.isTransient()
+            && !isFinal(field.getModifiers())
+            && !config.getAnnotationIntrospector().hasIgnoreMarker(field)
+            && Collections.disjoint(columnNames, knownNames)) {
+          columnNames.forEach(name -> fieldNames.put(name, field.getName()));
+        }
       }
-      return new ColumnCheckingDeserializer(deserializer);
+      return fieldNames;
     }
   }
+
+  private final Map<String, String> hiddenFieldsByColumn;
 
   // Computed at the first use, when the delegate has been resolved.
   private volatile @Nullable List<String> requiredNames;
 
-  private ColumnCheckingDeserializer(JsonDeserializer<?> delegate) {
+  private ColumnCheckingDeserializer(
+      JsonDeserializer<?> delegate, Map<String, String> hiddenFieldsByColumn) {
     super(delegate);
+    this.hiddenFieldsByColumn = hiddenFieldsByColumn;
   }
 
   @Override
   protected JsonDeserializer<Object> newDelegatingInstance(JsonDeserializer<?> delegate) {
-    return new ColumnCheckingDeserializer(delegate);
+    return new ColumnCheckingDeserializer(delegate, hiddenFieldsByColumn);
   }
 
   @Override
@@ -102,7 +128,12 @@ final class ColumnCheckingDeserializer extends DelegatingDeserializer {
       SettableBeanProperty property = bean.findProperty(columnName);
       if (property != null) {
         missingNames.remove(property.getName());
+      } else if (hiddenFieldsByColumn.containsKey(columnName)) {
+        throw createHiddenFieldError(parser, hiddenFieldsByColumn.get(columnName));
       }
+    }
+    if (bean.getPropertyCount() == 0 && !hiddenFieldsByColumn.isEmpty()) {
+      throw createHiddenFieldError(parser, Collections.min(hiddenFieldsByColumn.values()));
     }
     if (!missingNames.isEmpty()) {
       throw JsonMappingException.from(
@@ -111,6 +142,13 @@ final class ColumnCheckingDeserializer extends DelegatingDeserializer {
               .formatted(missingNames, handledType().getName()));
     }
     return value;
+  }
+
+  private JsonMappingException createHiddenFieldError(JsonParser parser, String fieldName) {
+    return JsonMappingException.from(
+        parser,
+        "cannot set field=%s of type=%s; give it a setter, @JsonProperty or @JsonIgnore"
+            .formatted(fieldName, handledType().getName()));
   }
 
   private List<String> getRequiredNames(BeanDeserializerBase bean) {
@@ -133,24 +171,27 @@ final class ColumnCheckingDeserializer extends DelegatingDeserializer {
         && !property.isIgnorable()
         && property.getInjectableValueId() == null
         && !property.getType().hasRawClass(Optional.class)
-        && listAnnotations(property.getMember())
-            .noneMatch(
-                annotation -> annotation.annotationType().getSimpleName().equals("Nullable"));
+        && !isNullable(property.getMember());
   }
 
-  /** Returns the annotations of a field or parameter, and those of its type, as JSpecify's are. */
-  private static Stream<Annotation> listAnnotations(@Nullable AnnotatedMember member) {
-    List<AnnotatedElement> elements = List.of();
+  private static boolean isNullable(@Nullable AnnotatedMember member) {
     if (member != null && member.getMember() instanceof Field field) {
-      elements = List.of(field, field.getAnnotatedType());
+      return hasNullableAnnotation(field, field.getAnnotatedType());
     } else if (member != null && member.getMember() instanceof Executable executable) {
       Parameter parameter =
           executable
               .getParameters()[
               member instanceof AnnotatedParameter creator ? creator.getIndex() : 0];
-      elements = List.of(executable, parameter, parameter.getAnnotatedType());
+      return hasNullableAnnotation(executable, parameter, parameter.getAnnotatedType());
     }
-    return elements.stream().flatMap(element -> Stream.of(element.getAnnotations()));
+    return false;
+  }
+
+  /** {@code elements} must include the declaration's type, which has JSpecify's annotation. */
+  static boolean hasNullableAnnotation(AnnotatedElement... elements) {
+    return Stream.of(elements)
+        .flatMap(element -> Stream.of(element.getAnnotations()))
+        .anyMatch(annotation -> annotation.annotationType().getSimpleName().equals("Nullable"));
   }
 
   /** Records the field names of the object that the delegate is in. */

@@ -30,7 +30,7 @@ import java.util.function.Function;
 /** Reads a time without an offset in the JVM's zone, as JDBC does. Jackson would assume UTC. */
 @SuppressWarnings("JavaUtilDate")
 final class JdbcTimeModule extends SimpleModule {
-  private static final DateTimeFormatter FORMAT =
+  static final DateTimeFormatter FORMAT =
       new DateTimeFormatterBuilder()
           .append(DateTimeFormatter.ISO_LOCAL_DATE)
           .optionalStart()

@@ -24,13 +24,13 @@ final class RowDecoder {
   private final List<com.fasterxml.jackson.databind.Module> discoveredModules =
       ObjectMapper.findModules();
   private final List<com.fasterxml.jackson.databind.Module> moduleBeans;
-  private final AutoAppliedConverters converters;
+  private final SimpleModule entityModule = new SimpleModule();
   private final ObjectMapper defaultMapper;
   private final ConcurrentLruCache<Set<String>, ObjectMapper> mappersByShadowedAliases =
       new ConcurrentLruCache<>(MAX_MAPPER_COUNT, this::createMapper);
 
   RowDecoder(List<com.fasterxml.jackson.databind.Module> moduleBeans, ApplicationContext context) {
-    converters = new AutoAppliedConverters(context);
+    entityModule.setDeserializers(new EntityDeserializer.Factory(context));
     this.moduleBeans = moduleBeans;
     defaultMapper = createMapper(Set.of());
   }
@@ -65,13 +65,13 @@ final class RowDecoder {
         .disable(MapperFeature.IGNORE_DUPLICATE_MODULE_REGISTRATIONS)
         .addModules(discoveredModules)
         .addModule(new JdbcTimeModule())
+        .addModule(entityModule)
         .addModules(moduleBeans)
         .addModule(
             new SimpleModule().setDeserializerModifier(new ShadowedAliasModifier(shadowedAliases)))
         // A later modifier runs first, so the check sees the names that the one above has restored.
         .addModule(
-            new SimpleModule()
-                .setDeserializerModifier(new ColumnCheckingDeserializer.Modifier(converters)))
+            new SimpleModule().setDeserializerModifier(new ColumnCheckingDeserializer.Modifier()))
         .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
         .disable(
             DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,

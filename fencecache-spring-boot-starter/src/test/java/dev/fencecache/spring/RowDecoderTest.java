@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -104,13 +105,11 @@ class RowDecoderTest {
     BigDecimal rating;
 
     String skuCode;
-    String title;
-    @Transient String label;
 
     @Column(name = "displayName")
-    public String getTitle() {
-      return title;
-    }
+    String title;
+
+    @Transient String label;
 
     public boolean isProductShipeable() {
       return productShipeable;
@@ -159,11 +158,106 @@ class RowDecoderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(classes = {ConvertedEntity.class, DurationEntity.class, OverridingEntity.class})
+  @ValueSource(classes = {ConvertedEntity.class, DurationEntity.class})
   void refusesEntityThatJpaWouldFillDifferently(Class<?> type) {
     assertThatIOException()
         .isThrownBy(() -> decodeValue("{\"code\":1,\"product_id\":2}", type))
         .withMessageContaining("field=");
+  }
+
+  @Test
+  void refusesEntityThatOverridesColumn() {
+    assertThatIOException()
+        .isThrownBy(() -> decodeValue("{\"code\":1,\"product_id\":2}", OverridingEntity.class))
+        .withMessageContaining("annotation=jakarta.persistence.AttributeOverride");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"displayname", "dtype"})
+  void refusesColumnThatOnlyPersistenceUnitCouldExplain(String columnName) {
+    String row = "{\"display_name\":\"a\",\"%s\":\"b\"}".formatted(columnName);
+
+    assertThatIOException()
+        .isThrownBy(() -> decodeValue(row, ProductEntity.class))
+        .withMessageContaining("column=" + columnName);
+  }
+
+  @Entity
+  static final class NullableEntity {
+    @Nullable String status = "active";
+  }
+
+  @Test
+  void clearsNullableEntityFieldWithoutColumn() throws IOException {
+    assertThat(decodeValue("{}", NullableEntity.class).orElseThrow().status).isNull();
+  }
+
+  static final class FieldAndMethod {
+    int weight;
+
+    int computeWeight(int count) {
+      return weight * count;
+    }
+  }
+
+  static final class FluentAccessors {
+    private int weight;
+
+    public int weight() {
+      return weight;
+    }
+
+    public void weight(int weight) {
+      this.weight = weight;
+    }
+  }
+
+  static final class TwoConstructors {
+    int weight;
+
+    TwoConstructors() {}
+
+    TwoConstructors(int weight) {
+      this.weight = weight;
+    }
+  }
+
+  static final class PartialSetters {
+    int weight;
+    String upperCaseTitle;
+    @JsonIgnore int stock;
+
+    public void setTitle(String title) {
+      upperCaseTitle = title.toUpperCase(Locale.ROOT);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {
+        FieldAndMethod.class,
+        FluentAccessors.class,
+        TwoConstructors.class,
+        PartialSetters.class
+      })
+  void refusesClassWhoseFieldWouldMissItsColumn(Class<?> type) {
+    assertThatIOException()
+        .isThrownBy(() -> decodeValue("{\"title\":\"a\",\"weight\":5}", type))
+        .withMessageContaining("cannot set field=weight");
+  }
+
+  @Test
+  void refusesClassWithFieldsButNoProperty() {
+    assertThatIOException()
+        .isThrownBy(() -> decodeValue("{\"mass\":5}", FieldAndMethod.class))
+        .withMessageContaining("cannot set field=weight");
+  }
+
+  @Test
+  void fillsClassWithComputedAndIgnoredFields() throws IOException {
+    assertThat(decodeValue("{\"title\":\"a\",\"stock\":5}", PartialSetters.class).orElseThrow())
+        .extracting("upperCaseTitle", "stock")
+        .containsExactly("A", 0);
   }
 
   @ParameterizedTest

@@ -1,0 +1,27 @@
+# How the Spring starter fills a JPA entity
+
+The template must return what `EntityManager.find` does, or refuse. It used to adapt Jackson's bean deserializer, and refuse eight annotations. Each of Jackson's annotations and each other mapping of Hibernate could then change a value unnoticed.
+
+## Decision
+
+An entity has its own deserializer, with three sources of knowledge:
+
+| Source | Decides |
+|---|---|
+| `JpaAnnotations` | Which mapping annotations are allowed. One that a later Hibernate adds is refused. |
+| `ColumnDecoders`, `TimeColumnParsers` | Which field types are allowed, and each one's value |
+| `HibernateEntity` | Column names, converters, subclasses and settings, from the running Hibernate |
+
+`tests/test_spring_entities.py` compares the result with Hibernate 6.6 and 7.4. It names each class that must be filled, so a refusal does not pass it.
+
+## Options that failed
+
+- **Only records.** That breaks every application that reads a plain entity.
+- **Only Hibernate's metamodel.** An application that only reads can have the entities without a persistence unit. There the starter assumes Spring Boot's names, and refuses a value in which two columns match one field.
+- **Hibernate's own loader over a synthetic `ResultSet`.** Not tried: a value has no column types, and a restriction is SQL that only the database can evaluate.
+
+## Limits
+
+- A value has no column types. A `String` field on a timestamp, array or float column gets the JSON spelling or a refusal, where JDBC has PostgreSQL's.
+- A float's `-0` becomes `0.0`.
+- Interceptors, registered event listeners, and callbacks or restrictions in mapping files are not detected.
