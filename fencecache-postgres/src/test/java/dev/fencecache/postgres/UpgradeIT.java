@@ -217,9 +217,10 @@ class UpgradeIT extends PostgresFixture {
     assertThat(origin.readText("product:1")).contains("10");
   }
 
-  @Test
-  void namesRemedyAfterOlderDumpIsRestoredOverCurrentFormat() throws Exception {
-    installOldFormat(3);
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void namesRemedyAfterOlderDumpIsRestoredOverCurrentFormat(int formatVersion) throws Exception {
+    installOldFormat(formatVersion);
     server.runProgram("pg_dump", "--clean", "--if-exists", "--file=older.sql");
     installTables();
     server.runProgram("psql", "--file=older.sql");

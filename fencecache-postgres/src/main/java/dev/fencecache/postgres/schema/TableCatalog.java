@@ -46,7 +46,8 @@ public record TableCatalog(
             connection,
             Sql.wrapInTransaction(
                 "SELECT *, current_setting('default_transaction_isolation') AS default_isolation,"
-                    + " CASE WHEN to_regclass('fencecache.write_summary') IS NOT NULL THEN 5"
+                    + " CASE WHEN to_regclass('fencecache.cleanup_cursor') IS NOT NULL THEN 6"
+                    + " WHEN to_regclass('fencecache.write_summary') IS NOT NULL THEN 5"
                     + " WHEN to_regclass('fencecache.schema_state') IS NOT NULL THEN 4"
                     + " ELSE 0 END AS newest_table_format"
                     + " FROM fencecache.installation, fencecache.cached_table ORDER BY key_prefix"));

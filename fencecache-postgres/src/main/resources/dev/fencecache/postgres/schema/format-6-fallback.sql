@@ -1,1 +1,0 @@
--- The changes of format 6 for: fallback.
