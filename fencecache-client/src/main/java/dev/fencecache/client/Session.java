@@ -271,10 +271,13 @@ public sealed class Session permits FenceCacheClient {
 
   /**
    * Like {@link #observeDatabaseCommits()}, without I/O: the next read probes the primary first. A
-   * token covers those writes only once {@link #hasUnobservedCommits} is false.
+   * token covers those writes only once {@link #hasUnobservedCommits} is false. If a failover may
+   * have lost them, the next call fails with {@link HistoryChangedException}.
    */
   public void recordDatabaseCommit() {
-    selectSession().recordedCommitCount.incrementAndGet();
+    Session session = selectSession();
+    engine.recordCommit(session.state);
+    session.recordedCommitCount.incrementAndGet();
   }
 
   /** Returns whether the probe for a call of {@link #recordDatabaseCommit} has yet to succeed. */
@@ -349,6 +352,7 @@ public sealed class Session permits FenceCacheClient {
   private void observeCommits(
       List<Key> keys, long timeoutNanos, ResultCallback<LogPosition> callback) {
     long coveredCount = recordedCommitCount.get();
+    long boundedCount = state.getCommitCount();
     engine.observeCommits(
         state,
         keys,
@@ -356,6 +360,7 @@ public sealed class Session permits FenceCacheClient {
         new ResultCallback<>() {
           @Override
           public void onResult(LogPosition result) {
+            state.markCommitsCovered(boundedCount);
             observedCommitCount.accumulateAndGet(coveredCount, Math::max);
             callback.onResult(result);
           }
@@ -431,7 +436,10 @@ public sealed class Session permits FenceCacheClient {
 
   private ClientFuture<Void> startObservation(long timeoutNanos) {
     var future = new ResultFuture<LogPosition, Void>(guard, position -> null);
-    selectSession().observeCommits(List.of(), timeoutNanos, future);
+    Session session = selectSession();
+    // The probe itself can span a failover.
+    engine.recordCommit(session.state);
+    session.observeCommits(List.of(), timeoutNanos, future);
     return guard.enforceTimeout("observeDatabaseCommits", future, timeoutNanos, null);
   }
 

@@ -2,6 +2,7 @@ package dev.fencecache.client;
 
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
@@ -28,6 +29,7 @@ final class FakeDatabase {
   final List<OutboxRecord> outbox = new ArrayList<>();
   private final Map<Key, TreeMap<Long, Write>> versions = new HashMap<>();
   private final Map<RequestId, Receipt> receipts = new HashMap<>();
+  private Lineage lineage = Lineage.NONE;
 
   /** Commits as another writer would whose delete is lost, and returns the version. */
   long putRow(String key, String value) {
@@ -76,6 +78,22 @@ final class FakeDatabase {
 
   void forgetRequestIds() {
     receipts.clear();
+  }
+
+  Lineage getLineage() {
+    return lineage.historyId() == historyId ? lineage : Lineage.of(historyId);
+  }
+
+  /** Starts a history that shares the log through {@code fork}. */
+  void forkHistory(long fork, boolean isRestart) {
+    Lineage parent = getLineage();
+    lineage =
+        parent
+            .createChild(++historyId, fork)
+            .withRestartCount(isRestart ? parent.restartCount() + 1 : 0);
+    position = fork;
+    versions.values().forEach(rowVersions -> rowVersions.tailMap(fork, false).clear());
+    outbox.removeIf(record -> record.position() > fork);
   }
 
   void restoreEmptyBackup() {

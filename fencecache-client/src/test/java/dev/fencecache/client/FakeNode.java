@@ -5,7 +5,6 @@ import dev.fencecache.core.data.CommitRefusals;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Fences;
 import dev.fencecache.core.data.Key;
-import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
@@ -165,7 +164,7 @@ final class FakeNode implements ConnectionHandler {
     return new ControlMessage.ProbeReply(
         callId,
         new LogPosition(database.historyId, database.position),
-        Lineage.of(database.historyId),
+        database.getLineage(),
         settingsHash,
         hasMembership ? null : cluster.getSettings());
   }

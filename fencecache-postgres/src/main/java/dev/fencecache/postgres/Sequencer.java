@@ -338,10 +338,11 @@ final class Sequencer {
     long[] ancestorIds = history.getLongs("ancestor_ids");
     long[] forkPositions = history.getLongs("fork_positions");
     return new Lineage(
-        history.getLong("id"),
-        IntStream.range(0, ancestorIds.length)
-            .mapToObj(index -> new LogPosition(ancestorIds[index], forkPositions[index]))
-            .toList());
+            history.getLong("id"),
+            IntStream.range(0, ancestorIds.length)
+                .mapToObj(index -> new LogPosition(ancestorIds[index], forkPositions[index]))
+                .toList())
+        .withRestartCount(Math.toIntExact(history.getLong("restart_count")));
   }
 
   private void reportPrefixes(Page page) {

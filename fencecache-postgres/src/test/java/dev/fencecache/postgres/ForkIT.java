@@ -64,6 +64,7 @@ class ForkIT extends PostgresFixture {
     }
 
     assertThat(origin.probe().historyId()).isNotEqualTo(head.historyId());
+    assertThat(origin.getLineage().isSameServer(head.historyId())).as("same server").isTrue();
     assertThat(origin.readOutbox(origin.getLineage().translatePosition(start)).records())
         .containsSequence(records);
     assertThat(origin.listInvalidations(origin.getLineage().translatePosition(head)))
@@ -88,6 +89,7 @@ class ForkIT extends PostgresFixture {
     TestOrigin promoted = promoteServer(standby, "UPDATE product SET price = 12 WHERE id = 1");
 
     assertThat(promoted.getLineage().containsPosition(lost)).as("lost position").isFalse();
+    assertThat(promoted.getLineage().isSameServer(lost.historyId())).as("same server").isFalse();
     assertThat(promoted.listInvalidations(promoted.getLineage().translatePosition(shared)))
         .containsExactlyInAnyOrder("product:1", "page:1");
     assertThat(promoted.read("product:2").version()).isEqualTo(keptVersion);

@@ -333,6 +333,11 @@ public final class ClientEngine {
     observeCommits(openSession(), callback);
   }
 
+  /** Makes the session report the loss of a commit that precedes this call. Does no I/O. */
+  public void recordCommit(SessionState session) {
+    session.recordCommit(prober.getCommitBound(), prober.getWindow());
+  }
+
   /** Like {@link #probe}, and first raises the session's floor for every key to the result. */
   public void observeCommits(SessionState session, ResultCallback<LogPosition> callback) {
     observeCommits(session, /* timeoutNanos= */ 0, callback);

@@ -1,6 +1,8 @@
 package dev.fencecache.core.codec;
 
 import dev.fencecache.core.cluster.SharedSettings;
+import dev.fencecache.core.data.Lineage;
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.message.ControlMessage;
 
 /** Wire encodings of {@link ControlMessage}, with type ids from 3. */
@@ -40,14 +42,9 @@ final class ControlMessageCodec {
                 .writeObject(message.position(), DataCodec::writePosition)
                 .writeNullable(message.lineage(), DataCodec::writeLineage)
                 .writeLong(message.settingsHash())
-                .writeNullable(message.settings(), ControlMessageCodec::writeSettings),
-        in ->
-            new ControlMessage.ProbeReply(
-                in.readLong(),
-                DataCodec.readPosition(in),
-                in.readNullable(DataCodec::readLineage),
-                in.readLong(),
-                in.readNullable(ControlMessageCodec::readSettings)));
+                .writeNullable(message.settings(), ControlMessageCodec::writeSettings)
+                .writeInt(message.lineage() == null ? 0 : message.lineage().restartCount()),
+        ControlMessageCodec::readProbeReply);
     codec.registerType(
         8,
         ControlMessage.WatchMembership.class,
@@ -78,6 +75,22 @@ final class ControlMessageCodec {
         in ->
             new ControlMessage.CacheStatus(
                 in.readLong(), in.readLong(), in.readNullable(DataCodec::readSlots)));
+  }
+
+  private static ControlMessage.ProbeReply readProbeReply(WireReader in) {
+    long callId = in.readLong();
+    LogPosition position = DataCodec.readPosition(in);
+    Lineage lineage = in.readNullable(DataCodec::readLineage);
+    long settingsHash = in.readLong();
+    SharedSettings settings = in.readNullable(ControlMessageCodec::readSettings);
+    // A node that does not count restarts must not make a restart fail sessions.
+    int restartCount = in.readAppended(WireReader::readInt, Lineage.MAX_FORK_COUNT);
+    return new ControlMessage.ProbeReply(
+        callId,
+        position,
+        lineage == null ? null : lineage.withRestartCount(restartCount),
+        settingsHash,
+        settings);
   }
 
   private static void writeSettings(WireWriter out, SharedSettings settings) {

@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param forks for each ancestor, newest first, its last position that {@code historyId} shares
  * @param canRewind whether state from beyond a fork may be cut back to it. That requires that the
  *     ancestor had committed the fork's position, which the tail of a copied Raft log need not be
+ * @param restartCount how many of the newest {@code forks} were restarts of one server. A restart
+ *     also keeps the commits that had no position yet, which a failover can lose
  */
-public record Lineage(long historyId, List<LogPosition> forks, boolean canRewind) {
+public record Lineage(
+    long historyId, List<LogPosition> forks, boolean canRewind, int restartCount) {
   /** The result of {@link #findFork} for a history that shares no position. */
   public static final long NO_FORK = -1;
 
@@ -25,6 +28,12 @@ public record Lineage(long historyId, List<LogPosition> forks, boolean canRewind
   public Lineage {
     forks = List.copyOf(forks);
     Limits.checkRange("fork_count", forks.size(), 0, MAX_FORK_COUNT);
+    Limits.checkRange("restart_count", restartCount, 0, forks.size());
+  }
+
+  /** Creates a lineage whose newest fork, if any, is not known to be a restart. */
+  public Lineage(long historyId, List<LogPosition> forks, boolean canRewind) {
+    this(historyId, forks, canRewind, /* restartCount= */ 0);
   }
 
   /** Creates a lineage whose forks are positions that the ancestors had committed. */
@@ -49,6 +58,17 @@ public record Lineage(long historyId, List<LogPosition> forks, boolean canRewind
             .limit(MAX_FORK_COUNT)
             .toList(),
         canRewind);
+  }
+
+  /** Returns this lineage with {@code count} restarts, or one for each fork if it has fewer. */
+  public Lineage withRestartCount(int count) {
+    return new Lineage(historyId, forks, canRewind, Math.min(count, forks.size()));
+  }
+
+  /** Returns whether {@code otherId} is this history, or only restarts have followed it. */
+  public boolean isSameServer(long otherId) {
+    return otherId == historyId
+        || forks.stream().limit(restartCount).anyMatch(fork -> fork.historyId() == otherId);
   }
 
   /**

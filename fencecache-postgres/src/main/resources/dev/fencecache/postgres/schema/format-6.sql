@@ -7,3 +7,7 @@ UPDATE fencecache.schema_state SET row_version_hash = NULL WHERE true;
 DELETE FROM fencecache.renumbered_write WHERE true;
 ALTER TABLE fencecache.renumbered_write
   DROP CONSTRAINT renumbered_write_pkey, ADD CONSTRAINT renumbered_write_pkey PRIMARY KEY (transaction_id, key_prefix);
+
+-- The timeline stamp with which the history began, and how many histories in a row before it had the same one.
+ALTER TABLE fencecache.history ADD start_stamp bigint, ADD restart_count bigint NOT NULL DEFAULT 0;
+UPDATE fencecache.history SET start_stamp = confirmed_stamp WHERE true;

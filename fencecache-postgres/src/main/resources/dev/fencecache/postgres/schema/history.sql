@@ -226,7 +226,9 @@ BEGIN
   END IF;
   UPDATE fencecache.history
      SET id = appended.history_id, database_identity = fencecache.get_database_identity(),
-         server_started_at = pg_postmaster_start_time(), version_base = version_base + version_increase
+         server_started_at = pg_postmaster_start_time(), version_base = version_base + version_increase,
+         restart_count = CASE WHEN start_stamp = fencecache.get_timeline_stamp() THEN restart_count + 1 ELSE 0 END,
+         start_stamp = fencecache.get_timeline_stamp()
    WHERE id IS NOT NULL;
   DELETE FROM fencecache.crash_marker WHERE history_id IS NOT NULL;
   INSERT INTO fencecache.crash_marker VALUES (appended.history_id);

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Probes periodically and on demand, and publishes the samples as a {@link ProbeWindow}. Confined
- * to the event loop, except {@link #getWindow}.
+ * to the event loop, except {@link #getWindow} and {@link #getCommitBound}.
  */
 public final class Prober {
   private static final List<Role> SOURCE_ROLES =
@@ -49,6 +49,10 @@ public final class Prober {
   private final Map<Waiter, Long> waiters = new LinkedHashMap<>();
 
   private volatile ProbeWindow window = ProbeWindow.EMPTY;
+  // Invariant: every probe that can complete nextBound is sent after it has been replaced.
+  private volatile CommitBound nextBound = new CommitBound(ProbeWindow.EMPTY);
+  private @Nullable CommitBound sentBound;
+  private long sentBoundSequence;
   private @Nullable Timer timer;
   private long nextSequence;
   private long firstSequenceOfHistory;
@@ -67,6 +71,11 @@ public final class Prober {
 
   public ProbeWindow getWindow() {
     return window;
+  }
+
+  /** Returns the bound of the commits that precede this call, which a later probe completes. */
+  public CommitBound getCommitBound() {
+    return nextBound;
   }
 
   /**
@@ -137,6 +146,11 @@ public final class Prober {
 
   /** Must be called before the probe is sent, so that no delay can make its sample look newer. */
   public Ticket issueTicket() {
+    if (sentBound == null) {
+      sentBound = nextBound;
+      sentBoundSequence = nextSequence;
+      nextBound = new CommitBound(window);
+    }
     return new Ticket(
         nextSequence++,
         context.getClock().readNanos(),
@@ -173,6 +187,10 @@ public final class Prober {
       newestSampleSequence = ticket.sequence();
       window = current.addSample(ticket, result.position(), context.getClock().readNanos());
     }
+    if (sentBound != null && ticket.sequence() >= sentBoundSequence) {
+      sentBound.setProbedPosition(result.position());
+      sentBound = null;
+    }
     var answered = new ArrayList<Waiter>();
     for (Map.Entry<Waiter, Long> entry : waiters.entrySet()) {
       if (entry.getValue() > ticket.sequence()) {
@@ -187,6 +205,8 @@ public final class Prober {
   private void adoptHistory(LogPosition openingProbe) {
     window = window.adoptHistory(source.getLineage(), openingProbe.position());
     firstSequenceOfHistory = nextSequence;
+    sentBound = null;
+    nextBound = new CommitBound(window);
     requestProbe();
   }
 

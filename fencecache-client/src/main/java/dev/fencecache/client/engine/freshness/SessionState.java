@@ -29,6 +29,10 @@ public final class SessionState {
   private @Nullable LogPosition unverifiedFloor;
   private volatile boolean tokenRefused;
 
+  // Stands for the session's commits in plain SQL until a floor covers them.
+  private @Nullable CommitBound commitBound;
+  private long commitCount;
+
   /** Opens a session with no past. */
   public SessionState(ProbeWindow window, int maxKeyCount) {
     this.maxKeyCount = maxKeyCount;
@@ -140,6 +144,44 @@ public final class SessionState {
     }
   }
 
+  /** Makes the possible loss of the commits within {@code bound} count as the loss of a floor. */
+  public void recordCommit(CommitBound bound, ProbeWindow window) {
+    long stamp = lock.writeLock();
+    try {
+      commitCount++;
+      // A later bound covers an earlier one, unless that has a loss to report.
+      if (commitBound == null
+          || commitBound.historyId == bound.historyId
+          || !commitBound.mayBeLost(window.lineage)) {
+        commitBound = bound;
+      }
+    } finally {
+      lock.unlockWrite(stamp);
+    }
+  }
+
+  /** Returns the number of calls of {@link #recordCommit}. */
+  public long getCommitCount() {
+    long stamp = lock.readLock();
+    try {
+      return commitCount;
+    } finally {
+      lock.unlockRead(stamp);
+    }
+  }
+
+  /** Reports that the floors cover the first {@code coveredCount} recorded commits. */
+  public void markCommitsCovered(long coveredCount) {
+    long stamp = lock.writeLock();
+    try {
+      if (coveredCount == commitCount) {
+        commitBound = null;
+      }
+    } finally {
+      lock.unlockWrite(stamp);
+    }
+  }
+
   /** Returns the highest floor of the session's token until a probe has confirmed it. */
   public @Nullable LogPosition getUnverifiedFloor() {
     return unverifiedFloor;
@@ -210,6 +252,9 @@ public final class SessionState {
         return false;
       }
       floors = new KeyFloors(window.adoptionPosition, maxKeyCount);
+      if (commitBound != null && commitBound.mayBeLost(window.lineage)) {
+        commitBound = null;
+      }
       historyId = window.historyId;
       pendingHistory = null;
       return true;
@@ -237,7 +282,8 @@ public final class SessionState {
   }
 
   private boolean tryEnterHistoryLocked(ProbeWindow window) {
-    if (!haveFloorsSurvived(window)) {
+    if (!haveFloorsSurvived(window)
+        || (commitBound != null && commitBound.mayBeLost(window.lineage))) {
       return false;
     }
     historyId = window.historyId;

@@ -1,0 +1,103 @@
+package dev.fencecache.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.client.exception.HistoryChangedException;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The history changes between a commit in plain SQL and its session's probe. */
+class LostSqlCommitTest {
+  private final FakeCluster cluster = new FakeCluster();
+  private final FakeDatabase database = cluster.database;
+  private final long oldPosition = database.putRow("a", "old");
+  private final Session session = cluster.startClient().openSession();
+  private long commitPosition;
+
+  @BeforeEach
+  void commitInSql() {
+    assertThat(cluster.readText(session, "a")).isEqualTo("old");
+    commitPosition = database.putRow("a", "new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1000, 60_000})
+  void reportsLostCommitUntilAcknowledged(int failoverDelayMillis) {
+    session.recordDatabaseCommit();
+    cluster.advanceMillis(failoverDelayMillis);
+    forkHistory(oldPosition, /* isRestart= */ false);
+
+    assertReadReportsLoss();
+    assertReadReportsLoss();
+    assertThat(session.acknowledgeHistoryChange()).isTrue();
+    assertThat(cluster.readText(session, "a")).isEqualTo("old");
+  }
+
+  @Test
+  void reportsLostCommitAfterRestartAndLaterCommit() {
+    session.recordDatabaseCommit();
+    forkHistory(oldPosition, /* isRestart= */ false);
+    forkHistory(oldPosition, /* isRestart= */ true);
+    session.recordDatabaseCommit();
+
+    assertReadReportsLoss();
+  }
+
+  @Test
+  void reportsLossIfObservationSpansFailover() {
+    CompletableFuture<Void> observation = session.observeDatabaseCommitsAsync();
+    forkHistory(oldPosition, /* isRestart= */ false);
+
+    assertThat(cluster.awaitFailure(observation)).isInstanceOf(HistoryChangedException.class);
+  }
+
+  @Test
+  void continuesAfterRestartsThatPrecedeEveryProbe() {
+    session.recordDatabaseCommit();
+    forkHistory(commitPosition, /* isRestart= */ true);
+    forkHistory(commitPosition, /* isRestart= */ true);
+
+    assertThat(cluster.readText(session, "a")).isEqualTo("new");
+  }
+
+  @Test
+  void continuesAfterFailoverThatLostOnlyLaterCommits() {
+    session.recordDatabaseCommit();
+    cluster.advanceMillis(1000);
+    database.putRow("b", "lost");
+    cluster.advanceMillis(1000);
+    forkHistory(commitPosition, /* isRestart= */ false);
+
+    assertThat(cluster.readText(session, "a")).isEqualTo("new");
+  }
+
+  @Test
+  void continuesAfterFailoverThatKeptObservedCommit() {
+    cluster.awaitResult(session.observeDatabaseCommitsAsync());
+    forkHistory(commitPosition, /* isRestart= */ false);
+
+    assertThat(cluster.readText(session, "a")).isEqualTo("new");
+  }
+
+  @Test
+  void continuesIfCommitFollowsFailover() {
+    forkHistory(oldPosition, /* isRestart= */ false);
+    database.putRow("a", "newer");
+    session.recordDatabaseCommit();
+
+    assertThat(cluster.readText(session, "a")).isEqualTo("newer");
+  }
+
+  private void forkHistory(long fork, boolean isRestart) {
+    database.forkHistory(fork, isRestart);
+    cluster.advanceMillis(1000);
+  }
+
+  private void assertReadReportsLoss() {
+    assertThat(cluster.awaitFailure(session.getAsync("a")))
+        .isInstanceOf(HistoryChangedException.class);
+  }
+}
