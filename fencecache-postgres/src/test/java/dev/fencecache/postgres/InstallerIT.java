@@ -382,7 +382,8 @@ class InstallerIT extends PostgresFixture {
     String truncate =
         """
         DO $$ BEGIN
-          EXECUTE (SELECT 'TRUNCATE ' || string_agg(relid::regclass::text, ',') FROM pg_stat_user_tables);
+          EXECUTE (SELECT 'TRUNCATE ' || string_agg(relid::regclass::text, ',') FROM pg_stat_user_tables
+                     JOIN pg_class ON oid = relid WHERE relkind = 'r');
         END $$
         """;
     assertThatThrownBy(() -> runSql(truncate)).hasMessageContaining("only fencecache may");

@@ -100,7 +100,8 @@ class RecoveryIT extends PostgresFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"TABLE DATA fencecache key_lock", "SEQUENCE SET", "TRIGGER"})
+  @ValueSource(
+      strings = {"TABLE DATA fencecache key_lock", "SEQUENCE SET", "TRIGGER", "FK CONSTRAINT"})
   void servesNothingUntilDumpIsRestoredAndThenRaisesVersions(String firstDelayedEntry)
       throws Exception {
     for (int restartCount = 0; restartCount < 2; restartCount++) {

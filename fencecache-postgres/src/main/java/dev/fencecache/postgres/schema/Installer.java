@@ -28,6 +28,7 @@ public final class Installer {
         FROM pg_depend d, pg_identify_object(d.classid, d.objid, 0) dependent
        WHERE d.deptype = 'n' AND (pg_identify_object(d.refclassid, d.refobjid, 0)).schema = 'fencecache'
          AND dependent.schema IS DISTINCT FROM 'fencecache'
+         AND dependent.identity <> '"_RETURN" on fencecache.restore_marker'
          AND dependent.identity !~ '^(fencecache_(record_write|check_truncate[_0-9]*) on |fencecache_check_(ddl|detach)$|guard[a-z_]* on fencecache[.])'
       """;
 

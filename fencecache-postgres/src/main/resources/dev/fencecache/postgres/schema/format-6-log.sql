@@ -33,3 +33,6 @@ WITH deleted AS (
   DELETE FROM fencecache.crash_marker WHERE history_id <> (SELECT id FROM fencecache.history) RETURNING true)
 INSERT INTO fencecache.bulk_write SELECT pg_current_xact_id(), '' FROM deleted LIMIT 1;
 CREATE UNIQUE INDEX crash_marker_single_row ON fencecache.crash_marker ((true));
+
+-- A restore refreshes materialized views last, even with several jobs. See require_complete_restore.
+CREATE MATERIALIZED VIEW fencecache.restore_marker AS SELECT true AS is_restored;

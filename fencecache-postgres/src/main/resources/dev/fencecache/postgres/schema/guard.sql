@@ -204,7 +204,9 @@ BEGIN
 END $$;
 
 -- A copy's first history needs all of its data. A restore sets the sequence after it has loaded the
--- tables, or with several jobs at least creates each table's triggers after loading it.
+-- tables, or with several jobs at least creates each table's triggers after loading it. Commits also need the
+-- user's constraints and triggers, which precede restore_marker. A data-only restore never refreshes that, but
+-- loads history after its trigger exists.
 CREATE OR REPLACE FUNCTION fencecache.require_complete_restore() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   IF EXISTS (SELECT FROM fencecache.history WHERE database_identity = fencecache.get_database_identity()) THEN
@@ -215,6 +217,11 @@ BEGIN
   ELSIF pg_sequence_last_value('fencecache.write_number') IS NULL THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE =
       'schema fencecache is partly restored; if no restore is running, run "SELECT nextval(''fencecache.write_number'')"';
+  ELSIF EXISTS (SELECT FROM pg_class WHERE oid = to_regclass('fencecache.restore_marker') AND NOT relispopulated)
+        AND EXISTS (SELECT FROM fencecache.history h, pg_trigger t
+                     WHERE tgrelid = 'fencecache.history'::regclass AND age(h.xmin) > age(t.xmin)) THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE =
+      'the database is partly restored; if no restore is running, run "REFRESH MATERIALIZED VIEW fencecache.restore_marker"';
   END IF;
 END $$;
 

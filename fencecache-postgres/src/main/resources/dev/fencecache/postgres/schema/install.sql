@@ -163,7 +163,7 @@ BEGIN
   END IF;
   FOR statement IN
     SELECT format('ALTER %s %s OWNER TO %I', o.type, o.identity, owner_name)
-      FROM (SELECT tableoid, oid, relnamespace, relowner FROM pg_class WHERE relkind IN ('r', 'S', 'v')
+      FROM (SELECT tableoid, oid, relnamespace, relowner FROM pg_class WHERE relkind IN ('r', 'S', 'v', 'm')
             UNION ALL SELECT tableoid, oid, pronamespace, proowner FROM pg_proc
             UNION ALL SELECT 'pg_type'::regclass, reltype, relnamespace, relowner FROM pg_class WHERE relkind = 'c'
            ) objects (class_id, object_id, schema_id, owner_id), pg_identify_object(class_id, object_id, 0) o
