@@ -7,10 +7,12 @@ import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.SessionState;
 import dev.fencecache.client.engine.operation.ResultCallback;
 import dev.fencecache.client.engine.read.ReadCallback;
-import dev.fencecache.client.engine.read.ReadOutcome;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.InvalidTokenException;
+import dev.fencecache.client.view.ExpandedView;
+import dev.fencecache.client.view.ViewExpansion;
+import dev.fencecache.client.view.ViewOutcome;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
@@ -19,8 +21,8 @@ import dev.fencecache.core.data.Receipt;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -44,7 +46,6 @@ public sealed class Session permits FenceCacheClient {
   final ClientEngine engine;
   final EventLoopGuard guard;
   private final SessionState state;
-  private final SessionReader reader;
   private final AtomicLong recordedCommitCount = new AtomicLong();
 
   // Invariant: the floors reflect the first observedCommitCount calls of recordDatabaseCommit().
@@ -59,7 +60,6 @@ public sealed class Session permits FenceCacheClient {
     this.engine = engine;
     this.guard = guard;
     this.state = state;
-    this.reader = new SessionReader(engine, state);
     state.requireAcknowledgement(() -> reportHistoryChange(historyChangeListener));
   }
 
@@ -334,12 +334,7 @@ public sealed class Session permits FenceCacheClient {
         new ResultCallback<>() {
           @Override
           public void onResult(LogPosition result) {
-            read.accept(
-                new ReadRequirement(
-                    requirement.maxStalenessNanos(),
-                    requirement.primaryOnly(),
-                    computeRemainingNanos(deadlineNanos),
-                    null));
+            read.accept(requirement.withTimeout(computeRemainingNanos(deadlineNanos)));
           }
 
           @Override
@@ -380,6 +375,10 @@ public sealed class Session permits FenceCacheClient {
     return Math.max(1, deadlineNanos - guard.clock.readNanos());
   }
 
+  private SessionReader createReader(long deadlineNanos) {
+    return new SessionReader(engine, state, guard.clock, deadlineNanos, null);
+  }
+
   private ReadResult awaitRead(Key key, ReadOptions options) {
     guard.checkBlockingAllowed();
     // A virtual thread would wait for its socket through another thread, and so gain nothing.
@@ -405,6 +404,7 @@ public sealed class Session permits FenceCacheClient {
     } else {
       engine.read(session.state, key, requirement, future);
     }
+    future.startDeadline();
     return guard.enforceTimeout("get", future, requirement.timeoutNanos(), null);
   }
 
@@ -417,19 +417,18 @@ public sealed class Session permits FenceCacheClient {
     var future = new ClientFuture<List<KeyResult>>(guard);
     Session session = selectSession();
     ReadRequirement requirement = options.requirement;
-    Consumer<List<ReadOutcome>> callback =
-        outcomes -> session.reader.completeBatch(convertedKeys, requirement, outcomes, future);
+    var call =
+        new BatchCall(
+            session.createReader(computeDeadlineNanos(requirement)),
+            convertedKeys,
+            requirement,
+            guard.resolveTimeoutNanos(requirement.timeoutNanos()),
+            future);
     if (session.needsObservation() && !convertedKeys.isEmpty()) {
       Limits.checkRange("read_key_count", convertedKeys.size(), 0, Limits.MAX_READ_KEY_COUNT);
-      session.observeAndRead(
-          convertedKeys,
-          requirement,
-          remaining -> engine.readAll(session.state, convertedKeys, remaining, callback),
-          error ->
-              callback.accept(
-                  Collections.nCopies(convertedKeys.size(), new ReadOutcome(null, error))));
+      session.observeAndRead(convertedKeys, requirement, call::readRoots, call::failKeys);
     } else {
-      engine.readAll(session.state, convertedKeys, requirement, callback);
+      call.readRoots(requirement);
     }
     return guard.enforceTimeout("getAll", future, requirement.timeoutNanos(), null);
   }
@@ -473,6 +472,8 @@ public sealed class Session permits FenceCacheClient {
 
     private final Key key;
     private final ReadRequirement requirement;
+    private long deadlineNanos;
+    private volatile boolean hasDeadline;
 
     ReadFuture(Key key, ReadRequirement requirement) {
       super(guard);
@@ -480,9 +481,31 @@ public sealed class Session permits FenceCacheClient {
       this.requirement = requirement;
     }
 
+    /** Follows the first attempt, so that a near hit does not read the clock again. */
+    void startDeadline() {
+      if (!isDone()) {
+        deadlineNanos = computeDeadlineNanos(requirement);
+        hasDeadline = true;
+      }
+    }
+
     @Override
     public void onAnswer(FreshAnswer answer) {
-      reader.completeRead(key, requirement, answer, this);
+      if (ViewExpansion.needsExpansion(answer.getAnswer())) {
+        createReader(hasDeadline ? deadlineNanos : computeDeadlineNanos(requirement))
+            .expandView(key, answer, requirement, this::completeExpansion);
+      } else {
+        completeCall(new ReadResult(answer));
+      }
+    }
+
+    private void completeExpansion(ViewOutcome outcome) {
+      ExpandedView view = outcome.view();
+      if (view == null) {
+        failCall(Objects.requireNonNull(outcome.error()));
+      } else {
+        completeCall(new ReadResult(view));
+      }
     }
 
     @Override

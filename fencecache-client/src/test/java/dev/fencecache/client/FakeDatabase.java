@@ -1,17 +1,21 @@
 package dev.fencecache.client;
 
+import dev.fencecache.client.view.Templates;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.ViewTemplate;
 import dev.fencecache.core.data.Write;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** A multi-version table with exact positions. */
@@ -29,6 +33,7 @@ final class FakeDatabase {
   final List<OutboxRecord> outbox = new ArrayList<>();
   private final Map<Key, TreeMap<Long, Write>> versions = new HashMap<>();
   private final Map<RequestId, Receipt> receipts = new HashMap<>();
+  private final Set<Key> templateKeys = new HashSet<>();
   private Lineage lineage = Lineage.NONE;
 
   /** Commits as another writer would whose delete is lost, and returns the version. */
@@ -36,6 +41,13 @@ final class FakeDatabase {
     position++;
     applyWrite(new Write(Key.of(key), Codec.UTF_8.encode(value), Write.ANY_VERSION));
     return position;
+  }
+
+  /** Commits a view whose references are keys in angle brackets. */
+  void putTemplate(String key, String source) {
+    templateKeys.add(Key.of(key));
+    position++;
+    applyWrite(new Write(Key.of(key), Templates.encodeTemplate(source), Write.ANY_VERSION));
   }
 
   /** Returns the receipt, or null after a conflict. */
@@ -73,7 +85,8 @@ final class FakeDatabase {
     Map.Entry<Long, Write> row = versions.getOrDefault(key, new TreeMap<>()).floorEntry(atPosition);
     byte[] value = row == null ? null : row.getValue().value();
     long validFrom = row == null ? 0 : row.getKey();
-    return new Answer(historyId, value, value == null ? 0 : validFrom, validFrom, atPosition);
+    long version = templateKeys.contains(key) ? ViewTemplate.markVersion(validFrom) : validFrom;
+    return new Answer(historyId, value, value == null ? 0 : version, validFrom, atPosition);
   }
 
   void forgetRequestIds() {

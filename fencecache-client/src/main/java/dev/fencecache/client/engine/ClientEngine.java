@@ -18,6 +18,7 @@ import dev.fencecache.client.engine.operation.ClientCounters;
 import dev.fencecache.client.engine.operation.OperationScheduler;
 import dev.fencecache.client.engine.operation.ProbeOperation;
 import dev.fencecache.client.engine.operation.ResultCallback;
+import dev.fencecache.client.engine.read.DelayListener;
 import dev.fencecache.client.engine.read.DirectReader;
 import dev.fencecache.client.engine.read.HotKeyQuery;
 import dev.fencecache.client.engine.read.KeyedProbeOperation;
@@ -274,7 +275,17 @@ public final class ClientEngine {
       List<Key> keys,
       ReadRequirement requirement,
       Consumer<List<ReadOutcome>> callback) {
-    reader.readKeys(session, keys, requirement, callback);
+    readAll(session, keys, requirement, null, callback);
+  }
+
+  /** The same, and shows {@code delayListener} the outcomes that wait for a slow key. */
+  public void readAll(
+      SessionState session,
+      List<Key> keys,
+      ReadRequirement requirement,
+      @Nullable DelayListener delayListener,
+      Consumer<List<ReadOutcome>> callback) {
+    reader.readKeys(session, keys, requirement, delayListener, callback);
   }
 
   /** Commits a transaction, retrying under its request id across a failover. */

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A value with its references expanded. Each of its parts has passed the freshness rule. */
 public final class ExpandedView {
@@ -92,5 +93,11 @@ public final class ExpandedView {
    */
   public long recheckStaleness(ToLongFunction<Answer> ageFunction) {
     return computeAgeNanos(parts, ageFunction);
+  }
+
+  /** Returns this view with its present age, or null if a part has expired. */
+  public @Nullable ExpandedView renewAge(ToLongFunction<Answer> ageFunction) {
+    long presentAgeNanos = recheckStaleness(ageFunction);
+    return presentAgeNanos < 0 ? null : new ExpandedView(answer, parts, presentAgeNanos);
   }
 }

@@ -26,6 +26,10 @@ public record ReadRequirement(
     Limits.checkRange("timeout_nanos", timeoutNanos, 0, MAX_TIMEOUT.toNanos());
   }
 
+  public ReadRequirement withTimeout(long newTimeoutNanos) {
+    return new ReadRequirement(maxStalenessNanos, primaryOnly, newTimeoutNanos, minimum);
+  }
+
   /**
    * Returns the age of the oldest usable probe sample: 4.5 s for a staleness of 5 s. The rest
    * covers a clock that is 1% slow, and the time from the last check to the call's return.

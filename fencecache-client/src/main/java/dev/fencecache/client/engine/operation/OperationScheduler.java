@@ -31,7 +31,7 @@ public final class OperationScheduler {
 
   public final SubmissionQueue queue;
   final NodeContext context;
-  final DeadlineQueue deadlines;
+  public final DeadlineQueue deadlines;
   final Prober prober;
   final long timeoutNanos;
   private final ArrayDeque<Operation> backlog = new ArrayDeque<>();

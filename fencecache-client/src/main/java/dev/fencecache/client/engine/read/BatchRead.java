@@ -3,6 +3,7 @@ package dev.fencecache.client.engine.read;
 import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.SessionState;
+import dev.fencecache.client.engine.loop.DeadlineQueue;
 import dev.fencecache.client.engine.operation.Operation;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
@@ -11,6 +12,7 @@ import dev.fencecache.core.runtime.Clock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Used by one thread at a time: the reads of a round are submitted together.
  */
-final class BatchRead {
+final class BatchRead extends DeadlineQueue.Entry {
   private static final int KEYS_PER_PREFETCH = 32;
 
   private final Reader reader;
@@ -29,11 +31,14 @@ final class BatchRead {
   private final List<Key> keys;
   private final ReadRequirement requirement;
   private final Consumer<List<ReadOutcome>> callback;
+  private final @Nullable DelayListener delayListener;
   private final long startedAtNanos;
 
   // An element is null while its key needs a read.
   private final ReadOutcome[] outcomes;
   private int pendingCount;
+  private boolean scheduled;
+  private boolean delayed;
   private @Nullable HistoryChangedException historyChange;
 
   BatchRead(
@@ -42,12 +47,14 @@ final class BatchRead {
       SessionState session,
       List<Key> keys,
       ReadRequirement requirement,
+      @Nullable DelayListener delayListener,
       Consumer<List<ReadOutcome>> callback) {
     this.reader = reader;
     this.clock = clock;
     this.session = session;
     this.keys = keys;
     this.requirement = requirement;
+    this.delayListener = delayListener;
     this.callback = callback;
     this.startedAtNanos = clock.readNanos();
     this.outcomes = new ReadOutcome[keys.size()];
@@ -69,6 +76,17 @@ final class BatchRead {
     runRound();
   }
 
+  @Override
+  protected void onDeadline() {
+    delayed = true;
+    reportDelay(0, outcomes.length);
+  }
+
+  private void reportDelay(int startIndex, int endIndex) {
+    Objects.requireNonNull(delayListener)
+        .onDelay(Arrays.asList(outcomes).subList(startIndex, endIndex), startIndex);
+  }
+
   /** Reads the keys that have no valid outcome, or delivers the outcomes if there is none. */
   private void runRound() {
     if (historyChange != null) {
@@ -87,6 +105,9 @@ final class BatchRead {
     }
     pendingCount = reads.size();
     if (reads.isEmpty()) {
+      if (scheduled) {
+        reader.scheduler.deadlines.cancel(this);
+      }
       callback.accept(Arrays.asList(outcomes));
     } else {
       reader.scheduler.queue.submit(reads);
@@ -111,6 +132,8 @@ final class BatchRead {
     outcomes[index] = outcome;
     if (--pendingCount == 0) {
       runRound();
+    } else if (delayed) {
+      reportDelay(index, index + 1);
     }
   }
 
@@ -119,6 +142,14 @@ final class BatchRead {
 
     Element(int index) {
       this.index = index;
+    }
+
+    @Override
+    public void onStart() {
+      if (!scheduled && delayListener != null) {
+        scheduled = true;
+        reader.scheduler.deadlines.schedule(BatchRead.this, delayListener.getDelayedAtNanos());
+      }
     }
 
     @Override

@@ -5,6 +5,9 @@ import dev.fencecache.client.exception.FenceCacheException;
 
 /** Receives the outcome of one read, exactly once. */
 public interface ReadCallback {
+  /** Runs on the event loop if the read gets there, before its outcome. */
+  default void onStart() {}
+
   void onAnswer(FreshAnswer answer);
 
   void onFailure(FenceCacheException error);

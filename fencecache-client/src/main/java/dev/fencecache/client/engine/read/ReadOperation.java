@@ -322,6 +322,11 @@ final class ReadOperation extends RoutedOperation {
   }
 
   @Override
+  protected void onStart() {
+    callback.onStart();
+  }
+
+  @Override
   protected void deliverFailure(FenceCacheException error) {
     reader.counters.failedReads.increment();
     takeFollowers().forEach(ReadOperation::resume);

@@ -98,9 +98,10 @@ public final class Reader {
       SessionState session,
       List<Key> keys,
       ReadRequirement requirement,
+      @Nullable DelayListener delayListener,
       Consumer<List<ReadOutcome>> callback) {
     Limits.checkRange("read_key_count", keys.size(), 0, Limits.MAX_READ_KEY_COUNT);
-    new BatchRead(this, clock, session, keys, requirement, callback).start();
+    new BatchRead(this, clock, session, keys, requirement, delayListener, callback).start();
   }
 
   /**
