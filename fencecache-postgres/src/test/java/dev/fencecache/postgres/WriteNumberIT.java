@@ -198,8 +198,9 @@ class WriteNumberIT extends ViewFixture {
     long startCount = queryLong(connection, VISIT_QUERY);
 
     queryLong(connection, ROUND);
-    String pageQuery = "SELECT cardinality(keys) FROM fencecache.read_pages(%d, '')";
-    assertThat(queryLong(connection, pageQuery.formatted(position))).isEqualTo(2);
+    String pageQuery =
+        "SELECT cardinality(keys) FROM fencecache.read_pages(%d, '')".formatted(position);
+    assertThat(queryLong(connection, pageQuery)).isEqualTo(2);
     runSql("UPDATE fencecache.history SET checkpoint_position = fencecache.get_head_position()");
     truncateChunk(1000);
 
