@@ -117,6 +117,17 @@ def test_continues_session_after_history_change(path: str) -> None:
     assert browser.cookies["fencecache_session"].value != "none."
 
 
+def test_discards_token_that_failed_in_first_chunk(path: str) -> None:
+    browser = Browser()
+    browser.get(path)
+    with mock.patch.object(Client, "_send_commands", side_effect=HistoryChangedError("HISTORYCHANGED")):
+        with pytest.raises(HistoryChangedError):
+            browser.get(f"{path}/stream").getvalue()
+        assert browser.get(f"{path}/stream").status_code == 503
+    assert browser.cookies["fencecache_session"].value == "none."
+    assert browser.get(f"{path}/stream").getvalue() == b"first"
+
+
 def test_invites_no_retry_of_commit_that_ends_with_lost_commits() -> None:
     middleware = OwnEditsMiddleware(lambda _: HttpResponse())
     with mock.patch.object(Session, "_run_call", side_effect=HistoryChangedError("HISTORYCHANGED")):

@@ -75,10 +75,13 @@ class SessionCookies:
         # Read before the token, which must cover the observation.
         has_observed = session is not None and not session.has_unobserved_commits
         token = self.token if session is None else session.latest_token
-        if token and token == self.token and self._recent_requests.has_failed_token(self._request, token):
+        if token == self.token and self.has_failed_token():
             self._write_session(response, "", has_observed=False)
         elif session is not None:
             self._write_session(response, token or "", has_observed)
+
+    def has_failed_token(self) -> bool:
+        return self.token is not None and self._recent_requests.has_failed_token(self._request, self.token)
 
     def record_history_change(self) -> None:
         """Lets a later response discard the token, in case this one has sent its headers."""

@@ -37,11 +37,15 @@ class OwnEditsMiddleware:
         with scope.activate():
             response = self.get_response(request)
         if response.streaming and getattr(response, "file_to_stream", None) is None:
-            # No cookie can follow the headers, so these must assume that the body reads.
-            scope.has_uncovered_read = True
-            chunks = response.streaming_content
-            response.streaming_content = (
-                bind_async_chunks(scope, chunks) if response.is_async else bind_sync_chunks(scope, chunks))
+            if cookies.has_failed_token() and not scope.has_written:
+                # If the first chunk failed again, a WSGI server would drop the cookies that discard the token.
+                response.close()
+                response = create_refusal(retry_after_s=1)
+            else:
+                # No cookie can follow the headers, so these must assume that the body reads.
+                scope.has_uncovered_read = True
+                bind_chunks = bind_async_chunks if response.is_async else bind_sync_chunks
+                response.streaming_content = bind_chunks(scope, response.streaming_content)
         cookies.write_cookies(response, scope)
         return response
 
@@ -49,11 +53,13 @@ class OwnEditsMiddleware:
         is_failed_read = isinstance(error, HistoryChangedError) and error.permit is None
         if not (is_failed_read or isinstance(error, (OverloadedError, UnavailableError))):
             return None
-        retry_after_s = ceil(error.retry_after_s) if isinstance(error, OverloadedError) else 1
-        response = HttpResponse("Service Unavailable", status=503, content_type="text/plain")
-        response["Retry-After"] = str(retry_after_s)
         logging.getLogger("fencecache").warning("refused path=%r: %r", request.path, error)
-        return response
+        return create_refusal(ceil(error.retry_after_s) if isinstance(error, OverloadedError) else 1)
+
+
+def create_refusal(retry_after_s: int) -> HttpResponse:
+    headers = {"Retry-After": str(retry_after_s)}
+    return HttpResponse("Service Unavailable", status=503, content_type="text/plain", headers=headers)
 
 
 def record_request_signal(signal: Any, **_: Any) -> None:
