@@ -10,7 +10,8 @@ from contextlib import suppress
 
 from .applications import HOSTS, WEB_INTERFACES
 from .cluster import BUSY_GATEWAY, DRIVERS, GATEWAYS, Cluster
-from .connections import ApplicationConnection, Connection, CookieJar, JavaConnection
+from .connections import USER_PATH, ApplicationConnection, Connection, JavaConnection
+from .cookie_jar import CookieJar
 from .postgres import Postgres
 from .record import PACKAGE_INTERFACES, UNCACHED_PREFIX, Call, Record, Write
 from .values import OFFER_IDS, OFFERS_KEY, expand_body, list_derived_keys, list_listing_keys
@@ -442,7 +443,7 @@ class BrowserActor(PoolActor, WorkerActor):
 
     def create_call(self, connection: Connection) -> Call:
         """A session begins with a POST, which also stands for one that has written in plain SQL."""
-        if not self.cookies.format_header(time.monotonic() + 1):
+        if not self.cookies.format_header(USER_PATH, time.monotonic() + 1):
             return Call(is_sync=True)
         if self.writer and self.random.random() < self.sql_share:
             self.writer.run_step()
@@ -453,9 +454,13 @@ class BrowserActor(PoolActor, WorkerActor):
         assert isinstance(connection, ApplicationConnection)
         connection.cookies, connection.synced_at = self.cookies, self.synced_at
         super().execute_calls(connection, calls)
+        self.deliver_response(connection, *calls)
         self.synced_at = connection.synced_at
         if calls[0].error == "HISTORYCHANGED" and connection.interface in PACKAGE_INTERFACES:
             self.name = f"{self.base_name}+{self.call_count}"
+
+    def deliver_response(self, connection: ApplicationConnection, call: Call) -> None:
+        self.cookies.store_cookies(connection.cookie_headers, time.monotonic())
 
 
 class ReadingBrowserActor(BrowserActor):
@@ -528,7 +533,7 @@ def create_application_actors(record: Record, cluster: Cluster, postgres: Postgr
         (BackgroundLoadActor, HOST_ENDPOINTS[:1]),
         (TokenActor, HOST_ENDPOINTS),
         (TokenActor, HOST_ENDPOINTS + JAVA_ENDPOINTS),
-        *((WorkerActor, [endpoint]) for endpoint in zip(PACKAGE_INTERFACES, HOSTS)),
+        *((WorkerActor, [endpoint]) for endpoint in zip(["django", "express"], HOSTS)),
         (DelayedEditActor, JAVA_ENDPOINTS),
         (DelayedEditActor, RESP_ENDPOINTS),
         (DelayedEditActor, [("http", process) for process in HOSTS + GATEWAYS]),

@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from itertools import permutations
 
 from .histories import assign_histories
-from .record import REFUSALS, STALENESS_BOUND_S, Answer, Call, Record, Violation, Write
+from .record import FALLBACK_INTERFACES, REFUSALS, STALENESS_BOUND_S, Answer, Call, Record, Violation, Write
 from .states import Floor, FloorTimeline, History, State, is_refused
 from .values import list_derived_keys, list_listing_keys
 
@@ -23,11 +23,13 @@ COMMIT_ERRORS = READ_ERRORS | REFUSALS | {"INDETERMINATE"}
 SessionTimelines = defaultdict[tuple[str, str, str, str], FloorTimeline]
 
 
-def list_sessions(call: Call) -> list[tuple[str, float, float]]:
-    """Returns each session of the call, with the call's start and end in that session's order."""
-    sessions: list[tuple[str, float, float]] = [(call.actor, call.index, call.index)]
+def list_sessions(call: Call, promise: str) -> list[tuple[str, str, float, float]]:
+    """Returns each session's name for `promise`, the session, and the call's start and end in its order."""
+    sessions: list[tuple[str, str, float, float]] = [(promise, call.actor, call.index, call.index)]
     if call.shared_session:
-        sessions.append((call.shared_session, call.start, call.end))
+        sessions.append((promise, call.shared_session, call.start, call.end))
+    if call.user:
+        sessions.append((f"{promise}_across_tabs", call.user, call.start, call.delivered_at))
     return sessions
 
 
@@ -223,8 +225,8 @@ class Checker:
                 for answer, states in answer_states
             ]
             for promise, key, derived_key, floor in floors:
-                for session, _, end in list_sessions(call):
-                    timelines[promise, session, key, derived_key].add_floor(end, floor)
+                for name, session, _, end in list_sessions(call, promise):
+                    timelines[name, session, key, derived_key].add_floor(end, floor)
             self.check_view_snapshots(history, call)
             self.check_counts_of_rows(call, answer_states)
 
@@ -319,6 +321,8 @@ class Checker:
             times["new_connection_is_current"] = call.opened_at
         if call.synced_at is not None:
             times["sync_covers_commits"] = call.synced_at
+        if call.interface in FALLBACK_INTERFACES and self.record.is_cache_expired(call):
+            times["fallback_is_current"] = call.start
         if not any(
             pause.name == call.process and pause.start < call.end and call.start < pause.end
             for pause in self.record.pauses
@@ -343,9 +347,9 @@ class Checker:
             self.check_promise("pipeline_order", writer.index < call.index, call, answer)
         key, derived_key = answer.key, answer.derived_key
         floors = time_floors + [
-            (promise, timelines[promise, session, key, derived_key].get_floor_before(start))
+            (name, timelines[name, session, key, derived_key].get_floor_before(start))
             for promise in ("read_your_writes", "monotonic_reads")
-            for session, start, _ in list_sessions(call)
+            for name, session, start, _ in list_sessions(call, promise)
         ]
         for promise, floor in floors:
             remaining = [state for state in states if state.meets_floor(floor)]

@@ -88,16 +88,24 @@ class Cluster:
     def create_environment(self, process: str) -> dict[str, str]:
         return os.environ | ({"FENCECACHE_ZONE": find_zone(process)} if self.has_zones else {})
 
-    def start_hosts(self) -> None:
+    def start_hosts(self, database_url: str | None) -> None:
         build_directory = self.directory / "applications"
         build_applications(build_directory, self.checkout / DRIVER_SOURCE)
         secrets_directory = self.secrets_directory if self.tls_context else None
         for name in HOSTS:
             self.hosts[name] = ApplicationHost(
                 self.directory / name, build_directory, self.list_seeds(), secrets_directory,
-                self.create_environment(name))
+                self.create_environment(name), database_url)
             self.hosts[name].start_processes()
         for host in self.hosts.values():
+            host.wait_until_serving()
+
+    def configure_fallback(self, database_url: str) -> None:
+        """Restarts the applications whose fallback reads another server than `database_url`."""
+        hosts = [host for host in self.hosts.values() if host.database_url != database_url]
+        for host in hosts:
+            host.start_fallback_applications(database_url)
+        for host in hosts:
             host.wait_until_serving()
 
     def start_driver(self, name: str) -> None:

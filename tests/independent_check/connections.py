@@ -3,7 +3,6 @@
 import base64
 import http.client
 import json
-import math
 import socket
 import ssl
 import threading
@@ -15,10 +14,12 @@ from itertools import chain
 from pathlib import Path
 from typing import Any
 
-from .record import PACKAGE_INTERFACES, Call, Write
+from .cookie_jar import CookieJar
+from .record import FALLBACK_INTERFACES, PACKAGE_INTERFACES, Call, Write
 from .values import decode_answers, encode_value
 
 HOST = "127.0.0.1"
+USER_PATH = "/user"
 # Longer than the longest pause.
 SOCKET_TIMEOUT_S = 110
 DRIVER_ERROR_CODES = {
@@ -395,23 +396,6 @@ class UnixHttpConnection(HttpConnection):
         threading.Thread(target=send_until_closed, daemon=True).start()
 
 
-class CookieJar:
-    """A browser's cookies for one host name."""
-
-    def __init__(self) -> None:
-        # By name, the value and the time of its expiry.
-        self.cookies: dict[str, tuple[str, float]] = {}
-
-    def store_cookie(self, header: str) -> None:
-        assignment, *attributes = header.split("; ")
-        name, _, value = assignment.partition("=")
-        max_ages_s = [float(text.partition("=")[2]) for text in attributes if text.lower().startswith("max-age=")]
-        self.cookies[name] = value, time.monotonic() + min(max_ages_s, default=math.inf)
-
-    def format_header(self, time_s: float) -> str:
-        return "; ".join(f"{name}={value}" for name, (value, expiry_s) in self.cookies.items() if expiry_s > time_s)
-
-
 class ApplicationConnection(HttpConnection):
     """Sends the driver's requests to a web application, as the user of `cookies` or else outside any user's session."""
 
@@ -420,16 +404,19 @@ class ApplicationConnection(HttpConnection):
         super().__init__(process, port)
         self.opened_at = None
         self.cookies: CookieJar | None = None
-        if interface not in PACKAGE_INTERFACES:
+        # The last response's Set-Cookie headers.
+        self.cookie_headers: list[str] = []
+        if interface not in PACKAGE_INTERFACES or interface in FALLBACK_INTERFACES:
             self.shared_session = None
 
     def draw_permit(self) -> str | None:
         raise NotImplementedError(f"interface={self.interface} draws its permits itself")
 
     def encode_call(self, call: Call) -> str:
-        path = "/user" if self.cookies else "/process"
+        self.cookie_headers = []
+        path = USER_PATH if self.cookies else "/process"
         headers: dict[str, object] = {"Content-Type": "text/plain"}
-        if self.cookies and (cookie_header := self.cookies.format_header(time.monotonic())):
+        if self.cookies and (cookie_header := self.cookies.format_header(path, time.monotonic())):
             headers["Cookie"] = cookie_header
         request = format_driver_request(call)
         if call.keys:
@@ -438,9 +425,7 @@ class ApplicationConnection(HttpConnection):
 
     def receive_reply(self, call: Call) -> None:
         status, headers, content = self.read_response()
-        for header in headers.get_all("Set-Cookie", []):
-            if self.cookies:
-                self.cookies.store_cookie(header)
+        self.cookie_headers = headers.get_all("Set-Cookie", [])
         is_expected = status == 200 or content.startswith(b"!")
         parse_driver_reply(call, content.decode() if is_expected else f"!HTTP_{status} {content!r}")
         if headers["Connection"] == "close":

@@ -15,7 +15,7 @@ from harness import wait_until
 from .cluster import BUSY_GATEWAY, DRIVERS, GATEWAYS, ZONES, Cluster, find_zone
 from .patroni import PatroniPostgres
 from .postgres import Postgres
-from .record import Call, HistoryChange, Interval, Record
+from .record import FALLBACK_INTERFACES, Call, HistoryChange, Interval, Record
 
 # Longer than the staleness bound, so that a source which ignored the bound would exceed it.
 FAULT_DURATION_S = 7
@@ -71,6 +71,7 @@ class FaultInjector:
             }
         if self.hosts:
             phases["replace_host_gateways"] = self.replace_host_gateways
+            phases["isolate_each_host"] = self.isolate_each_host
         if postgres is None:
             return {
                 "install_snapshot": self.install_snapshot,
@@ -83,6 +84,8 @@ class FaultInjector:
                 "restore_backup": lambda: self.change_history(self.restore_backup),
                 "copy_files_back": lambda: self.change_history(self.copy_files_back),
             }
+        if self.hosts:
+            phases["kill_cluster"] = partial(self.kill_cluster, postgres)
         return phases | self.list_postgres_phases(postgres)
 
     def list_postgres_phases(self, postgres: Postgres) -> Phases:
@@ -171,6 +174,13 @@ class FaultInjector:
                 for host in hosts:
                     host.stop_predecessor(signal_number)
                 time.sleep(3)
+
+    def isolate_each_host(self) -> None:
+        """For less than the staleness bound, one host has only stale caches, while its users also visit the other."""
+        for host in self.hosts * 6:
+            with self.inject_faults(self.create_partition([host, "cache-1", "cache-2"])):
+                time.sleep(1.5)
+            time.sleep(1.5)
 
     def wait_for_busy_clients(self) -> None:
         """Fails unless the load reaches the mechanisms that only a busy client uses."""
@@ -282,6 +292,29 @@ class FaultInjector:
         with self.require_kept_caches():
             self.kill_processes(self.members)
             time.sleep(FAULT_DURATION_S)
+
+    def kill_cluster(self, postgres: Postgres) -> None:
+        """Plain SQL writes continue, and the fallback must answer before and after a restart of PostgreSQL."""
+        node_ids = list(self.cluster.nodes)
+        for node_id in node_ids:
+            self.cluster.send_signal(node_id, signal.SIGKILL)
+        start = time.monotonic()
+        time.sleep(2 * FAULT_DURATION_S)
+        self.wait_for_fallback_reads()
+        postgres.restart_server(postgres.primary, "fast")
+        self.wait_for_fallback_reads()
+        self.record.outages.append(Interval("kill_cluster", start, time.monotonic()))
+        self.restart_processes(node_ids)
+        time.sleep(FAULT_DURATION_S)
+
+    def wait_for_fallback_reads(self) -> None:
+        endpoints = {(interface, host) for interface in FALLBACK_INTERFACES for host in self.hosts}
+        first_index = len(self.record.calls)
+        wait_until(
+            lambda: endpoints <= {(call.interface, call.process) for call in self.record.calls[first_index:]
+                                  if call.answers},
+            f"a fallback read through each of endpoints={endpoints}",
+        )
 
     def crash_postgres(self, postgres: Postgres) -> None:
         """A crash loses no commit, so the checker is not told of the new history."""

@@ -11,6 +11,7 @@ from pathlib import Path
 from harness import find_free_port, wait_until
 from harness.database import find_program_directory
 
+from .applications import describe_django_views
 from .cluster import Cluster
 from .connections import HOST
 from .record import HistoryChange
@@ -108,6 +109,10 @@ class Postgres:
     def format_libpq_url(self, server: str, role: str = "postgres") -> str:
         return f"postgresql://{role}@{HOST}:{self.ports[server]}/postgres"
 
+    def format_primary_url(self) -> str:
+        """Returns the libpq URL of the applications' database."""
+        return self.format_libpq_url(self.primary, "shop")
+
     def format_url(self, server: str) -> str:
         return f"jdbc:postgresql://{HOST}:{self.ports[server]}/postgres?user=shop"
 
@@ -118,6 +123,10 @@ class Postgres:
             self.run_install(cluster, *VIEW_OPTIONS)
         if cluster.has_listings:
             self.run_install(cluster, f"--views={PACKAGE_DIRECTORY / 'listings.json'}")
+        if cluster.has_applications:
+            views_file = cluster.directory / "django-views.json"
+            views_file.write_bytes(describe_django_views(self.format_primary_url()))
+            self.run_install(cluster, f"--views={views_file}")
 
     def run_install(self, cluster: Cluster, *options: str) -> None:
         command = [cluster.get_program(), "postgres", "install", *options]

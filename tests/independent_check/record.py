@@ -10,7 +10,9 @@ UNCACHED_PREFIX = "stock:"
 # Errors that promise that the attempt changed nothing.
 REFUSALS = {"OVERLOADED", "UNAVAILABLE", "CONFLICT", "SUPERSEDED", "EXPIRED", "HISTORYCHANGED", "ROLLED_BACK"}
 # These call a gateway through the Python and Node packages, which resend a commit under its permit.
-PACKAGE_INTERFACES = ("django", "express")
+PACKAGE_INTERFACES = ("django", "express", "django-fallback")
+# These applications read the database while the cache is unavailable.
+FALLBACK_INTERFACES = ("django-fallback", "spring-fallback")
 
 
 @dataclass(frozen=True)
@@ -66,6 +68,9 @@ class Call:
     index: int = 0
     # A session that several actors use: the gateways', or a Java client's default one.
     shared_session: str | None = None
+    # The user whose cookies the request carried, and when the browser had stored those of the response.
+    user: str | None = None
+    delivered_at: float = math.inf
     # The connection, Java session or chain of tokens that must be told of a new history.
     # A chain of tokens has its actor's name.
     history_scope: str = ""
@@ -146,6 +151,12 @@ class Record:
     versions_raised_until: float = math.inf
     # The time at which the last process of an earlier release was replaced.
     upgraded_at: float = -math.inf
+    # The periods in which no node of the cluster ran.
+    outages: list[Interval] = field(default_factory=list)
+
+    def is_cache_expired(self, call: Call) -> bool:
+        """Returns whether `call` ran so late in an outage that only the database can have answered it."""
+        return any(outage.start + STALENESS_BOUND_S < call.start and call.end < outage.end for outage in self.outages)
 
 
 @dataclass(frozen=True)
@@ -172,4 +183,5 @@ def load_record(path: Path) -> Record:
         fields["versions_raised_at"],
         fields["versions_raised_until"],
         fields["upgraded_at"],
+        [Interval(**outage) for outage in fields["outages"]],
     )

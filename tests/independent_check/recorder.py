@@ -15,6 +15,7 @@ from .faults import FaultInjector, Phases
 from .patroni import PatroniPostgres
 from .postgres import Postgres
 from .record import Call, Interval, Record, save_record
+from .users import create_user_actors
 
 RECOVERY_TIMEOUT_S = 60
 
@@ -43,7 +44,7 @@ def record_run(
         for driver in DRIVERS:
             cluster.start_driver(driver)
         if cluster.has_applications:
-            cluster.start_hosts()
+            cluster.start_hosts(postgres.format_primary_url() if postgres else None)
         injector = FaultInjector(cluster, record)
         if isinstance(postgres, PatroniPostgres):
             phases = injector.list_patroni_phases(postgres)
@@ -57,12 +58,16 @@ def record_run(
             raise RuntimeError(f"phases={unknown_names} are not among {list(phases)}")
 
         actors = create_actors(record, cluster, postgres)
+        if cluster.has_applications:
+            actors += create_user_actors(record, cluster, postgres)
         stopped = threading.Event()
         with ThreadPoolExecutor(len(actors)) as executor:
             futures = [executor.submit(actor.run_steps, stopped) for actor in actors]
             try:
                 for name in list(phase_names or phases)[shard[0] - 1::shard[1]]:
                     if not any(future.done() for future in futures):
+                        if postgres:
+                            cluster.configure_fallback(postgres.format_primary_url())
                         run_phase(record, name, phases[name], list_endpoints(cluster))
             finally:
                 stopped.set()

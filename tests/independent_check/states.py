@@ -1,7 +1,7 @@
 """Derives from the record the states that each key can have had in one history."""
 
 import math
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from dataclasses import dataclass
 from itertools import accumulate
@@ -21,15 +21,16 @@ class Floor(NamedTuple):
 
 
 class FloorTimeline:
-    """The running maximum of floors, which must be added in order of time."""
+    """The running maximum of floors over time."""
 
     def __init__(self) -> None:
         self.times: list[float] = []
         self.floors = [Floor()]
 
     def add_floor(self, time: float, floor: Floor) -> None:
-        self.times.append(time)
-        self.floors.append(self.floors[-1].merge_floor(floor))
+        index = bisect_right(self.times, time)
+        self.times.insert(index, time)
+        self.floors[index + 1:] = [other.merge_floor(floor) for other in self.floors[index:]]
 
     def get_floor_before(self, time: float) -> Floor:
         return self.floors[bisect_left(self.times, time)]

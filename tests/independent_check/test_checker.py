@@ -96,6 +96,35 @@ class CheckerTest(unittest.TestCase):
         self.add_read(11, "old", shared_session="gateway")
         self.assert_violations("read_your_writes")
 
+    def test_tab_misses_write_of_other_tab(self) -> None:
+        self.add_commit(11, "next", 3, user="user", delivered_at=13)
+        self.add_read(12, "new", user="user", delivered_at=12.1)
+        self.add_read(14, "new", user="other", delivered_at=14.1)
+        self.assert_violations()
+        self.add_read(14, "new", user="user", delivered_at=14.1)
+        self.assert_violations("read_your_writes_across_tabs")
+
+    def test_slow_response_makes_visitor_go_backward(self) -> None:
+        self.add_read(10.5, "old", user="visitor", delivered_at=13)
+        self.add_read(11, "new", user="visitor", delivered_at=12)
+        self.add_read(11.5, "old", user="visitor", delivered_at=11.6)
+        self.assert_violations()
+        self.add_read(12.5, "old", user="visitor", delivered_at=12.6)
+        self.assert_violations("monotonic_reads_across_tabs")
+
+    def test_earlier_response_binds_reads_after_slow_response(self) -> None:
+        self.add_read(10.5, "old", user="visitor", delivered_at=13)
+        self.add_read(11, "new", user="visitor", delivered_at=12)
+        self.add_read(14, "old", user="visitor", delivered_at=14.1)
+        self.assert_violations("monotonic_reads_across_tabs")
+
+    def test_fallback_misses_commit(self) -> None:
+        self.record.outages.append(Interval("kill_cluster", 6, 20))
+        self.add_read(10.9, "old", interface="spring-fallback")
+        self.assert_violations()
+        self.add_read(11.1, "old", interface="spring-fallback")
+        self.assert_violations("fallback_is_current")
+
     def test_pipelined_reads_go_backward(self) -> None:
         self.add_read(11, "new", actor="reader")
         self.add_read(11, "old", actor="reader")
