@@ -36,6 +36,11 @@
     </dependency>
     <dependency>
       <groupId>dev.fencecache</groupId>
+      <artifactId>fencecache-simulated-runtime</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.fencecache</groupId>
       <artifactId>fencecache-transport</artifactId>
       <scope>test</scope>
     </dependency>

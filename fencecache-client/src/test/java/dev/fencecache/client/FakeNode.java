@@ -221,6 +221,11 @@ final class FakeNode implements ConnectionHandler {
           ? new CacheMessage.Hit(get.callId(), entry)
           : new CacheMessage.LeaseGrant(
               get.callId(), get.callId(), get.floor(), get.floor(), /* deferrable= */ false);
+    } else if (message instanceof CacheMessage.SignedGet signedGet) {
+      Message reply = serveCacheMessage(signedGet.get());
+      return reply instanceof CacheMessage.Hit hit
+          ? new CacheMessage.SignedHit(hit.callId(), new SignedAnswer(hit.answer(), SIGNATURE))
+          : reply;
     } else if (message instanceof CacheMessage.Fill fill) {
       entries.put(fill.key(), fill.answer().answer());
     } else if (message instanceof CacheMessage.Delete delete) {

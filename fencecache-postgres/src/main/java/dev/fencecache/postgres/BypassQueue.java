@@ -7,7 +7,6 @@ import dev.fencecache.postgres.RowQuery.Blocked;
 import dev.fencecache.postgres.RowQuery.Result;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -15,20 +14,30 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Schedules the {@link ListingBypass} of each key. A key has at most one running join, and all its
  * waiting reads share the next one, so an expensive key takes one connection at any read rate.
- * Confined to the event loop.
+ * {@link ReadAdmission} limits the wait. Confined to the event loop.
  */
 final class BypassQueue {
   private static final int MAX_QUERY_COUNT = 4;
   private static final int MAX_READ_COUNT = 8192;
-  private static final Duration MAX_WAIT = Duration.ofSeconds(2);
+  private static final String REFUSAL_CAUSE = "too many reads await its join";
 
   /** The reads that wait for a key's next join. */
-  private record Request(Behind target, long deadlineNanos, List<Consumer<Result>> handlers) {}
+  private static final class Request {
+    final Behind target;
+    final long firstArrivalNanos;
+    final List<Consumer<Result>> handlers = new ArrayList<>();
+    long lastArrivalNanos;
+
+    Request(Behind target, long arrivalNanos) {
+      this.target = target;
+      this.firstArrivalNanos = arrivalNanos;
+    }
+  }
 
   private final Clock clock;
   private final SqlExecutor executor;
@@ -42,13 +51,14 @@ final class BypassQueue {
   }
 
   /** Passes on {@code results} with the outcome of a join in place of each {@link Behind}. */
-  void completeResults(List<Result> results, Consumer<List<Result>> handler) {
+  void completeResults(List<Result> results, long arrivalNanos, Consumer<List<Result>> handler) {
     var completed = new ArrayList<>(results);
     for (int index = 0; index < results.size(); index++) {
       if (results.get(index) instanceof Behind target) {
         int resultIndex = index;
         addRead(
             target,
+            arrivalNanos,
             result -> {
               completed.set(resultIndex, result);
               if (completed.stream().noneMatch(Behind.class::isInstance)) {
@@ -60,32 +70,45 @@ final class BypassQueue {
     startQueries();
   }
 
-  private void addRead(Behind target, Consumer<Result> handler) {
-    if (readCount >= MAX_READ_COUNT) {
-      handler.accept(target.block("too many reads await its join"));
+  private void addRead(Behind target, long arrivalNanos, Consumer<Result> handler) {
+    if (readCount >= MAX_READ_COUNT
+        || (!requestsByKey.containsKey(target.key()) && isOverloaded())) {
+      handler.accept(target.block(REFUSAL_CAUSE));
       return;
     }
     readCount++;
-    requestsByKey
-        .computeIfAbsent(
-            target.key(),
-            _ -> new Request(target, clock.readNanos() + MAX_WAIT.toNanos(), new ArrayList<>()))
-        .handlers
-        .add(handler);
+    Request request =
+        requestsByKey.computeIfAbsent(target.key(), _ -> new Request(target, arrivalNanos));
+    request.lastArrivalNanos = arrivalNanos;
+    request.handlers.add(handler);
+  }
+
+  private boolean isOverloaded() {
+    Request oldest = findNextRequest();
+    return runningKeys.size() == MAX_QUERY_COUNT
+        && oldest != null
+        && ReadAdmission.isOverloaded(
+            clock.readNanos() - oldest.firstArrivalNanos, requestsByKey.size(), MAX_QUERY_COUNT);
+  }
+
+  private @Nullable Request findNextRequest() {
+    for (var entry : requestsByKey.entrySet()) {
+      if (!runningKeys.contains(entry.getKey())) {
+        return entry.getValue();
+      }
+    }
+    return null;
   }
 
   private void startQueries() {
     while (runningKeys.size() < MAX_QUERY_COUNT) {
-      Key key =
-          requestsByKey.keySet().stream()
-              .filter(Predicate.not(runningKeys::contains))
-              .findFirst()
-              .orElse(null);
-      Request request = requestsByKey.remove(key);
+      Request request = findNextRequest();
       if (request == null) {
         return;
-      } else if (clock.readNanos() - request.deadlineNanos > 0) {
-        finishRequest(request, request.target.block("too many reads await its join"));
+      }
+      requestsByKey.remove(request.target.key());
+      if (ReadAdmission.isExpired(clock.readNanos() - request.lastArrivalNanos)) {
+        finishRequest(request, request.target.block(REFUSAL_CAUSE));
       } else {
         runningKeys.add(request.target.key());
         executor.submitTask(

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +52,12 @@ final class RowQuery {
   /** The key has no version yet, as after a change to its definition or tables. Read it again. */
   record Untracked(Definition definition) implements Result {}
 
-  /** The statement timed out, usually while it waited for a lock. */
-  record Blocked(Definition definition, String detail) implements Result {}
+  /**
+   * The statement timed out or did not start.
+   *
+   * @param isLocked whether the cause was its lock timeout
+   */
+  record Blocked(Definition definition, String detail, boolean isLocked) implements Result {}
 
   /** The listing's entries are not served, for the reason {@code delay}. */
   record Behind(CachedView view, TableCatalog catalog, String primaryKey, String delay)
@@ -62,13 +67,17 @@ final class RowQuery {
     }
 
     Blocked block(String cause) {
-      return new Blocked(view, "%s %s; %s".formatted(view.describeName(), delay, cause));
+      return new Blocked(
+          view, "%s %s; %s".formatted(view.describeName(), delay, cause), /* isLocked= */ false);
     }
   }
 
   /** The key cannot be served until someone changes the database. */
   record Refused(@Nullable Definition definition, ErrorCode code, String detail)
       implements Result {}
+
+  /** What it took to get {@code keyCount} results, at least one, of a table or view. */
+  record Measurement(Definition definition, int keyCount, long durationNanos, boolean isLocked) {}
 
   /** The bytes that a query may still read of one table or view. The last value can exceed it. */
   private static final class ByteBudget {
@@ -139,6 +148,13 @@ final class RowQuery {
   /** Omits the remaining keys of a table or view once its values exceed {@code maxBytes}. */
   Map<Key, Result> readRows(Connection connection, Collection<Key> keys, long maxBytes)
       throws SQLException {
+    return readRows(connection, keys, maxBytes, _ -> {});
+  }
+
+  /** Like the other form, and passes a measurement per table or view to {@code observer}. */
+  Map<Key, Result> readRows(
+      Connection connection, Collection<Key> keys, long maxBytes, Consumer<Measurement> observer)
+      throws SQLException {
     TableCatalog catalog = catalogCache.getCatalog();
     var primaryKeysByDefinition = new LinkedHashMap<Definition, Map<Key, @Nullable String>>();
     for (Key key : keys) {
@@ -152,14 +168,22 @@ final class RowQuery {
     }
     var results = new HashMap<Key, Result>();
     for (var entry : primaryKeysByDefinition.entrySet()) {
-      var remaining =
+      long startNanos = System.nanoTime();
+      List<Result> definitionResults =
           queryKeys(
-                  connection,
-                  catalog,
-                  entry.getKey(),
-                  new ArrayList<>(entry.getValue().values()),
-                  new ByteBudget(maxBytes))
-              .iterator();
+              connection,
+              catalog,
+              entry.getKey(),
+              new ArrayList<>(entry.getValue().values()),
+              new ByteBudget(maxBytes));
+      observer.accept(
+          new Measurement(
+              entry.getKey(),
+              definitionResults.size(),
+              System.nanoTime() - startNanos,
+              definitionResults.stream()
+                  .anyMatch(result -> result instanceof Blocked blocked && blocked.isLocked)));
+      var remaining = definitionResults.iterator();
       for (Key key : entry.getValue().keySet()) {
         if (!remaining.hasNext()) {
           break;
@@ -177,9 +201,10 @@ final class RowQuery {
   }
 
   /** Like {@link #readRows}, and then reads as much again of each table's smallest omitted rows. */
-  Map<Key, Result> readSmallRows(Connection connection, Collection<Key> keys, long maxBytes)
+  Map<Key, Result> readSmallRows(
+      Connection connection, Collection<Key> keys, long maxBytes, Consumer<Measurement> observer)
       throws SQLException {
-    Map<Key, Result> results = readRows(connection, keys, maxBytes);
+    Map<Key, Result> results = readRows(connection, keys, maxBytes, observer);
     var omittedKeysByTable = new HashMap<CachedTable, List<Key>>();
     for (Key key : keys) {
       if (!results.containsKey(key)
@@ -199,7 +224,7 @@ final class RowQuery {
               .sorted(Comparator.comparingLong(index -> sizes[index]))
               .map(index -> entry.getValue().get(index))
               .toList();
-      results.putAll(readRows(connection, sortedKeys, maxBytes));
+      results.putAll(readRows(connection, sortedKeys, maxBytes, observer));
     }
     return results;
   }
@@ -281,7 +306,10 @@ final class RowQuery {
   }
 
   private static Blocked createBlocked(Definition definition, SQLException timeout) {
-    return new Blocked(definition, definition.describeName() + ": " + Sql.describeFailure(timeout));
+    return new Blocked(
+        definition,
+        definition.describeName() + ": " + Sql.describeFailure(timeout),
+        Sql.hasState(timeout, "55P03"));
   }
 
   /**

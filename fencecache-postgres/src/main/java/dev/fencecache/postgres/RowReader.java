@@ -8,101 +8,44 @@ import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.ReadLimit;
 import dev.fencecache.core.runtime.NodeContext;
-import dev.fencecache.core.runtime.Timer;
 import dev.fencecache.postgres.BatchLog.SequencedWrite;
+import dev.fencecache.postgres.ReadDispatcher.QueryResult;
+import dev.fencecache.postgres.ReadDispatcher.TableState;
+import dev.fencecache.postgres.ReadQueue.Query;
 import dev.fencecache.postgres.RowQuery.Behind;
 import dev.fencecache.postgres.RowQuery.Blocked;
+import dev.fencecache.postgres.RowQuery.Measurement;
 import dev.fencecache.postgres.RowQuery.Refused;
 import dev.fencecache.postgres.RowQuery.Result;
 import dev.fencecache.postgres.RowQuery.Sequenced;
 import dev.fencecache.postgres.RowQuery.Unsequenced;
 import dev.fencecache.postgres.RowQuery.Untracked;
-import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
 import dev.fencecache.postgres.schema.Definition;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntFunction;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges concurrent reads into queries, and releases each answer once its writes have a position,
- * which also means that they are durable.
- *
- * <p>Reads share one queue, whose statements time out quickly. The reads of a table or view that is
- * locked or slow then move to a queue of their own, until that is empty. Background batches have
- * another queue, because each takes as long as ten misses.
- *
- * <p>The size of a value is unknown until it is read, so each query stops at a byte limit. The
- * reads that it leaves incomplete are deferred: they yield to new reads, and those with the fewest
- * keys run first. Confined to the event loop.
+ * Reads rows through a {@link ReadDispatcher}, and releases each answer once its writes have a
+ * position, which also means that they are durable. Confined to the event loop.
  */
-final class RowReader {
-  private static final int MAX_KEYS_PER_QUERY = 128;
-  private static final int SHARED_QUERY_COUNT = 4;
-  private static final int BACKGROUND_QUERY_COUNT = 3;
-
-  /**
-   * A query costs as much as about this many further keys. Fewer keys wait for the running queries,
-   * and after a query of several reads for as long again as it took. The wait ends {@link
-   * #MAX_MERGE_DELAY} after that query's start. A single caller never waits.
-   */
-  private static final int MIN_CONCURRENT_KEY_COUNT = 16;
-
-  private static final Duration MAX_MERGE_DELAY = Duration.ofMillis(2);
-  private static final int SHARED_CAPACITY = 4096;
+final class RowReader implements ReadDispatcher.Reader {
+  private static final Duration SHORT_LOCK_TIMEOUT = Duration.ofMillis(2);
   private static final long MAX_FIRST_QUERY_BYTES = Limits.MAX_VALUE_BYTES;
 
   /** The event loop signs and encodes a query's values without a pause. */
   private static final long MAX_MERGED_QUERY_BYTES = 4L * Limits.MAX_VALUE_BYTES;
 
-  private static final Duration MAX_DEFERRAL = Duration.ofSeconds(2);
-
   /** Limits the values that have been read and wait for a round. */
   private static final long MAX_UNSETTLED_BYTES = 64L * 1024 * 1024;
-
-  private record Read(
-      List<Key> keys,
-      boolean isPrimary,
-      boolean isBackground,
-      boolean isRetry,
-      Callback<List<@Nullable Answer>> callback) {
-    void fail(ErrorCode code, String detail) {
-      callback.onFailure(RequestError.of(code, detail));
-    }
-
-    void failOrDecline(String detail) {
-      if (isPrimary) {
-        fail(ErrorCode.UNAVAILABLE, detail);
-      } else {
-        decline();
-      }
-    }
-
-    /** Sends the reader of a standby to the primary. */
-    void decline() {
-      callback.onSuccess(Collections.nCopies(keys.size(), null));
-    }
-  }
-
-  /**
-   * A read that a query has left incomplete.
-   *
-   * @param mustRunAlone whether it was incomplete even as the first read of a deferred query
-   */
-  private record DeferredRead(Read read, long deadlineNanos, boolean mustRunAlone) {}
 
   private final NodeContext context;
   private final SqlExecutor executor;
@@ -110,11 +53,11 @@ final class RowReader {
   private final ListingMaintainer listingMaintainer;
   private final BypassQueue bypassQueue;
   private final CatalogCache catalogCache;
-  private final ReadQueue sharedQueue;
-  private final ReadQueue backgroundQueue;
-  private final RowQuery isolatedQuery;
+  private final ReadDispatcher dispatcher;
+  private final RowQuery sharedQuery;
+  private final RowQuery slowQuery;
+  private final RowQuery lockedQuery;
   private final RecentRefusals refusals;
-  private final Map<String, ReadQueue> isolatedQueuesByPrefix = new HashMap<>();
   private long unsettledBytes;
 
   RowReader(
@@ -130,12 +73,12 @@ final class RowReader {
     this.catalogCache = catalogCache;
     bypassQueue = new BypassQueue(context.getClock(), executor);
     refusals = new RecentRefusals(context.getClock());
-    var sharedQuery = new RowQuery(catalogCache, Duration.ofMillis(2), Duration.ofSeconds(1));
-    sharedQueue = new ReadQueue(sharedQuery, SHARED_QUERY_COUNT, SHARED_CAPACITY);
-    backgroundQueue = new ReadQueue(sharedQuery, BACKGROUND_QUERY_COUNT, SHARED_CAPACITY);
-    isolatedQuery =
-        new RowQuery(
-            catalogCache, Duration.ofSeconds(1), Duration.ofSeconds(10), /* isIsolated= */ true);
+    dispatcher = new ReadDispatcher(context, this);
+    Duration halfTimeout = ReadLimit.TIMEOUT.dividedBy(2);
+    sharedQuery = new RowQuery(catalogCache, SHORT_LOCK_TIMEOUT, halfTimeout);
+    slowQuery = new RowQuery(catalogCache, SHORT_LOCK_TIMEOUT, ReadLimit.TIMEOUT);
+    lockedQuery =
+        new RowQuery(catalogCache, halfTimeout, ReadLimit.TIMEOUT, /* isIsolated= */ true);
   }
 
   void readRows(
@@ -143,33 +86,28 @@ final class RowReader {
       boolean isPrimary,
       boolean isBackground,
       Callback<List<@Nullable Answer>> callback) {
-    enqueueRead(new Read(keys, isPrimary, isBackground, /* isRetry= */ false, callback));
+    enqueueRead(keys, isPrimary, isBackground, /* isRetry= */ false, callback);
   }
 
   /** Returns the error of a read that would fail at once, or null. */
   @Nullable RequestError findRefusal(List<Key> keys) {
-    if (refusals.isEmpty() && isolatedQueuesByPrefix.isEmpty()) {
+    if (refusals.isEmpty() && !dispatcher.hasTableQueues()) {
       return null;
     }
     for (Key key : keys) {
       Definition definition = catalogCache.getCatalog().findDefinition(key);
       if (definition != null) {
-        ReadQueue queue = isolatedQueuesByPrefix.get(definition.keyPrefix());
-        RequestError error =
-            queue != null && queue.isFull()
-                ? RequestError.of(ErrorCode.UNAVAILABLE, describeFullQueue(definition))
-                : refusals.findRefusal(definition.keyPrefix());
+        RequestError error = dispatcher.findRefusal(definition);
+        if (error == null) {
+          error = refusals.findRefusal(definition.keyPrefix());
+        }
         if (error != null) {
-          countEvent("postgres_failed_reads_total", definition);
+          countFailedRead(definition);
           return error;
         }
       }
     }
     return null;
-  }
-
-  private static String describeFullQueue(Definition definition) {
-    return definition.describeName() + " is locked or slow";
   }
 
   private void updateRefusals(Map<Key, Result> results) {
@@ -188,59 +126,83 @@ final class RowReader {
         });
   }
 
-  private void enqueueRead(Read read) {
-    for (Key key : read.keys) {
-      Definition definition = catalogCache.getCatalog().findDefinition(key);
-      countEvent("postgres_reads_total", definition);
-      if (definition != null && isolatedQueuesByPrefix.containsKey(definition.keyPrefix())) {
-        isolateRead(read, definition);
-        return;
-      }
+  private void enqueueRead(
+      List<Key> keys,
+      boolean isPrimary,
+      boolean isBackground,
+      boolean isRetry,
+      Callback<List<@Nullable Answer>> callback) {
+    for (Key key : keys) {
+      countEvent("postgres_reads_total", findDefinition(key));
     }
-    // A client's background read has one key, and readers can wait on its lease.
-    ReadQueue queue = read.isBackground && read.keys.size() > 1 ? backgroundQueue : sharedQueue;
-    if (!queue.isFull()) {
-      queue.addRead(read);
-    } else {
-      read.fail(ErrorCode.OVERLOADED, "read_count=" + SHARED_CAPACITY + " reads await PostgreSQL");
-    }
+    dispatcher.addRead(
+        new PendingRead(
+            keys,
+            isPrimary,
+            isBackground,
+            isRetry,
+            /* hasMetLock= */ false,
+            context.getClock().readNanos(),
+            callback));
   }
 
-  private void isolateRead(Read read, Definition definition) {
-    ReadQueue queue =
-        isolatedQueuesByPrefix.computeIfAbsent(
-            definition
-                .keyPrefix(), // On a standby, one waiting read suffices to notice the end of the
-            // lock.
-            _ -> new ReadQueue(isolatedQuery, 1, read.isPrimary ? MAX_KEYS_PER_QUERY : 0));
-    if (!queue.isFull()) {
-      queue.addRead(read);
-    } else {
-      failBlockedRead(read, new Blocked(definition, describeFullQueue(definition)));
-    }
+  @Override
+  public @Nullable Definition findDefinition(Key key) {
+    return catalogCache.getCatalog().findDefinition(key);
   }
 
-  private void failBlockedRead(Read read, Blocked blocked) {
-    countEvent("postgres_failed_reads_total", blocked.definition());
-    read.failOrDecline(blocked.detail());
+  @Override
+  public void countFailedRead(Definition definition) {
+    countEvent("postgres_failed_reads_total", definition);
   }
 
-  private void handleResults(ReadQueue queue, Read read, List<Result> results) {
-    for (Result result : results) {
-      if (result instanceof Blocked blocked) {
-        if (queue == sharedQueue || queue == backgroundQueue) {
-          isolateRead(read, blocked.definition());
-        } else {
-          failBlockedRead(read, blocked);
-        }
-        return;
-      }
+  @Override
+  public void runQuery(
+      Query query,
+      TableState state,
+      Consumer<QueryResult> successHandler,
+      Consumer<SQLException> failureHandler) {
+    RowQuery rowQuery =
+        switch (state) {
+          case NORMAL -> sharedQuery;
+          case SLOW -> slowQuery;
+          case LOCKED -> lockedQuery;
+        };
+    executor.submitTask(
+        connection -> fetchRows(connection, query, rowQuery),
+        result -> {
+          updateRefusals(result.resultsByKey());
+          successHandler.accept(result);
+        },
+        failureHandler);
+  }
+
+  /** Runs on a JDBC thread. */
+  private QueryResult fetchRows(Connection connection, Query query, RowQuery rowQuery)
+      throws SQLException {
+    if (query.reads().stream().anyMatch(PendingRead::isRetry)) {
+      catalogCache.refreshCatalog(connection);
     }
-    if (read.isPrimary
-        && !read.isBackground
+    var measurements = new ArrayList<Measurement>();
+    Map<Key, Result> results =
+        query.isDeferred()
+            ? rowQuery.readRows(
+                connection,
+                query.listKeys(),
+                query.reads().size() == 1 ? ReadLimit.MAX_VALUE_BYTES : MAX_MERGED_QUERY_BYTES,
+                measurements::add)
+            : rowQuery.readSmallRows(
+                connection, query.listKeys(), MAX_FIRST_QUERY_BYTES, measurements::add);
+    return new QueryResult(results, measurements);
+  }
+
+  @Override
+  public void handleResults(PendingRead read, List<Result> results) {
+    if (read.isPrimary()
+        && !read.isBackground()
         && results.stream().anyMatch(Behind.class::isInstance)) {
       bypassListings(read, results);
-    } else if (read.isPrimary) {
+    } else if (read.isPrimary()) {
       awaitPositions(read, results);
     } else {
       // A standby can show a write long before the primary does, so its position has no bound.
@@ -248,11 +210,11 @@ final class RowReader {
       var answers = new ArrayList<@Nullable Answer>();
       results.forEach(
           result -> answers.add(result instanceof Sequenced(Answer answer) ? answer : null));
-      read.callback.onSuccess(answers);
+      read.callback().onSuccess(answers);
     }
   }
 
-  private void bypassListings(Read read, List<Result> results) {
+  private void bypassListings(PendingRead read, List<Result> results) {
     var prefixes = new HashSet<String>();
     for (Result result : results) {
       if (result instanceof Behind target) {
@@ -262,10 +224,12 @@ final class RowReader {
     }
     bypassQueue.completeResults(
         results,
+        read.arrivalNanos(),
         completed -> {
           for (Result result : completed) {
             if (result instanceof Blocked blocked) {
-              failBlockedRead(read, blocked);
+              countFailedRead(blocked.definition());
+              read.fail(ErrorCode.UNAVAILABLE, blocked.detail());
               return;
             }
           }
@@ -276,7 +240,7 @@ final class RowReader {
         });
   }
 
-  private void awaitPositions(Read read, List<Result> results) {
+  private void awaitPositions(PendingRead read, List<Result> results) {
     BooleanSupplier isSettled = () -> results.stream().allMatch(this::isSettled);
     long byteCount = countValueBytes(results);
     if (unsettledBytes + byteCount > MAX_UNSETTLED_BYTES && !isSettled.getAsBoolean()) {
@@ -310,15 +274,6 @@ final class RowReader {
     return byteCount;
   }
 
-  private static void handleFailure(Read read, SQLException exception) {
-    // A recovery conflict, or a lock that the standby holds while it replays DDL.
-    if (!read.isPrimary && Sql.hasState(exception, "40", "55P03")) {
-      read.decline();
-    } else {
-      read.fail(ErrorCode.UNAVAILABLE, Sql.describeFailure(exception));
-    }
-  }
-
   /** Returns whether {@code result} needs no further round. */
   private boolean isSettled(Result result) {
     return result instanceof Sequenced
@@ -328,14 +283,14 @@ final class RowReader {
             && sequencer.getLog().findWrite(row.key(), row.writeId()) != null);
   }
 
-  private void completePrimaryRead(Read read, List<Result> results) {
+  private void completePrimaryRead(PendingRead read, List<Result> results) {
     var answers = new ArrayList<@Nullable Answer>();
     for (Result result : results) {
       switch (result) {
         case Sequenced(Answer answer) ->
             answers.add(
                 answer.value() == null
-                    ? sequencer.getLog().lowerValidFrom(read.keys.get(answers.size()), answer)
+                    ? sequencer.getLog().lowerValidFrom(read.keys().get(answers.size()), answer)
                     : answer);
         case Unsequenced row
             when row.answer().historyId() == sequencer.getLog().getHead().historyId() ->
@@ -358,21 +313,20 @@ final class RowReader {
         case Blocked _ -> throw new IllegalStateException("result=" + result + " was not handled");
       }
     }
-    read.callback.onSuccess(answers);
+    read.callback().onSuccess(answers);
   }
 
-  private void retryRead(Read read, String failureDetail) {
-    if (read.isRetry) {
+  private void retryRead(PendingRead read, String failureDetail) {
+    if (read.isRetry()) {
       read.fail(ErrorCode.UNAVAILABLE, failureDetail);
     } else {
       context.getMetrics().getCounter("postgres_read_retries_total").add(1);
       enqueueRead(
-          new Read(
-              read.keys,
-              /* isPrimary= */ true,
-              read.isBackground,
-              /* isRetry= */ true,
-              read.callback));
+          read.keys(),
+          /* isPrimary= */ true,
+          read.isBackground(),
+          /* isRetry= */ true,
+          read.callback());
     }
   }
 
@@ -391,222 +345,6 @@ final class RowReader {
           .getMetrics()
           .getCounter(metricName, TableMonitor.createLabel(definition.keyPrefix()))
           .add(1);
-    }
-  }
-
-  private final class ReadQueue {
-    private final RowQuery query;
-    private final int maxQueryCount;
-    private final int capacity;
-    private final ArrayDeque<Read> reads = new ArrayDeque<>();
-    private final PriorityQueue<DeferredRead> deferredReads =
-        new PriorityQueue<>(
-            Comparator.<DeferredRead>comparingInt(deferred -> deferred.read.keys.size())
-                .thenComparingLong(DeferredRead::deadlineNanos));
-    private @Nullable Timer mergeTimer;
-    private long firstQueryStartNanos;
-    private long mergeDelayNanos;
-    private boolean wasFirstQueryMerged;
-    private int waitingKeyCount;
-    private int queryCount;
-    private int deferredQueryCount;
-    private boolean wasLastQueryDeferred;
-
-    ReadQueue(RowQuery query, int maxQueryCount, int capacity) {
-      this.query = query;
-      this.maxQueryCount = maxQueryCount;
-      this.capacity = capacity;
-    }
-
-    boolean isIdle() {
-      return queryCount == 0 && reads.isEmpty() && deferredReads.isEmpty();
-    }
-
-    boolean isFull() {
-      return !isIdle() && reads.size() >= capacity;
-    }
-
-    void addRead(Read read) {
-      int previousKeyCount = waitingKeyCount;
-      waitingKeyCount += read.keys.size();
-      if (reads.isEmpty()
-          || (previousKeyCount < MIN_CONCURRENT_KEY_COUNT
-              && waitingKeyCount >= MIN_CONCURRENT_KEY_COUNT)) {
-        context.execute(this::startQueries);
-      }
-      reads.add(read);
-    }
-
-    private void startQueries() {
-      refuseOverdueReads();
-      while (queryCount < maxQueryCount) {
-        if (canStartDeferredQuery()) {
-          startDeferredQuery();
-        } else if (!reads.isEmpty() && !delayFirstQuery()) {
-          startFirstQuery();
-        } else {
-          return;
-        }
-      }
-    }
-
-    /** Returns whether the waiting reads are left to a later call of {@link #startQueries}. */
-    private boolean delayFirstQuery() {
-      long delayNanos = mergeDelayNanos - (context.getClock().readNanos() - firstQueryStartNanos);
-      if (mergeDelayNanos == 0 || delayNanos <= 0 || waitingKeyCount >= MIN_CONCURRENT_KEY_COUNT) {
-        return false;
-      }
-      if (mergeTimer == null) {
-        mergeTimer =
-            context.schedule(
-                delayNanos,
-                () -> {
-                  mergeTimer = null;
-                  startQueries();
-                });
-      }
-      return true;
-    }
-
-    private void setMergeDelay(long delayNanos) {
-      mergeDelayNanos = delayNanos;
-      if (mergeTimer != null) {
-        mergeTimer.cancel();
-        mergeTimer = null;
-      }
-    }
-
-    private void refuseOverdueReads() {
-      long nowNanos = context.getClock().readNanos();
-      Predicate<DeferredRead> isOverdue = deferred -> nowNanos - deferred.deadlineNanos > 0;
-      List<DeferredRead> overdueReads = deferredReads.stream().filter(isOverdue).toList();
-      deferredReads.removeIf(isOverdue);
-      overdueReads.forEach(deferred -> refuseDeferredRead(deferred.read));
-    }
-
-    /** {@code OVERLOADED} would make the client refuse its reads of small rows too. */
-    private static void refuseDeferredRead(Read read) {
-      read.failOrDecline("too many reads of large values await PostgreSQL");
-    }
-
-    /**
-     * One query yields large values about as fast as a client's event loop consumes them. More
-     * would fill the socket buffers ahead of that client's small replies.
-     */
-    private boolean canStartDeferredQuery() {
-      return !deferredReads.isEmpty()
-          && deferredQueryCount == 0
-          && (reads.isEmpty() || !wasLastQueryDeferred);
-    }
-
-    private void startFirstQuery() {
-      var merged = new ArrayList<Read>();
-      for (int keyCount = 0; !reads.isEmpty() && keyCount < MAX_KEYS_PER_QUERY; ) {
-        merged.add(reads.removeFirst());
-        keyCount += merged.getLast().keys.size();
-        waitingKeyCount -= merged.getLast().keys.size();
-      }
-      firstQueryStartNanos = context.getClock().readNanos();
-      wasFirstQueryMerged = merged.size() > 1;
-      setMergeDelay(MAX_MERGE_DELAY.toNanos());
-      merged.sort(Comparator.comparingInt(read -> read.keys.size()));
-      startQuery(
-          merged,
-          /* isDeferred= */ false,
-          index ->
-              new DeferredRead(
-                  merged.get(index),
-                  context.getClock().readNanos() + MAX_DEFERRAL.toNanos(),
-                  false));
-    }
-
-    private void startDeferredQuery() {
-      var merged = new ArrayList<>(List.of(deferredReads.remove()));
-      int keyCount = merged.getFirst().read.keys.size();
-      while (!merged.getFirst().mustRunAlone
-          && !deferredReads.isEmpty()
-          && keyCount < MAX_KEYS_PER_QUERY) {
-        merged.add(deferredReads.remove());
-        keyCount += merged.getLast().read.keys.size();
-      }
-      startQuery(
-          merged.stream().map(DeferredRead::read).toList(),
-          /* isDeferred= */ true,
-          index ->
-              new DeferredRead(
-                  merged.get(index).read, merged.get(index).deadlineNanos, index == 0));
-    }
-
-    /** {@code deferralFactory} receives the index of each read that remains incomplete. */
-    private void startQuery(
-        List<Read> merged, boolean isDeferred, IntFunction<DeferredRead> deferralFactory) {
-      List<Key> keys = merged.stream().flatMap(read -> read.keys.stream()).toList();
-      queryCount++;
-      deferredQueryCount += isDeferred ? 1 : 0;
-      wasLastQueryDeferred = isDeferred;
-      executor.submitTask(
-          connection -> {
-            if (merged.stream().anyMatch(Read::isRetry)) {
-              catalogCache.refreshCatalog(connection);
-            }
-            return isDeferred
-                ? query.readRows(
-                    connection,
-                    keys,
-                    merged.size() == 1 ? ReadLimit.MAX_VALUE_BYTES : MAX_MERGED_QUERY_BYTES)
-                : query.readSmallRows(connection, keys, MAX_FIRST_QUERY_BYTES);
-          },
-          results -> {
-            updateRefusals(results);
-            var completions = new ArrayList<Runnable>();
-            for (int index = 0; index < merged.size(); index++) {
-              Read read = merged.get(index);
-              List<Result> readResults = findResults(read, results);
-              if (readResults != null) {
-                completions.add(() -> handleResults(this, read, readResults));
-              } else if (isDeferred && merged.size() == 1) {
-                completions.add(() -> read.callback.onFailure(ReadLimit.ERROR));
-              } else if (deferredReads.size() < SHARED_CAPACITY) {
-                deferredReads.add(deferralFactory.apply(index));
-              } else {
-                completions.add(() -> refuseDeferredRead(read));
-              }
-            }
-            finishQuery(isDeferred);
-            completions.forEach(Runnable::run);
-          },
-          exception -> {
-            finishQuery(isDeferred);
-            merged.forEach(read -> handleFailure(read, exception));
-          });
-    }
-
-    /** Returns a result per key, or null if {@code read} needs keys that the query omitted. */
-    private static @Nullable List<Result> findResults(Read read, Map<Key, Result> resultsByKey) {
-      List<Result> results =
-          read.keys.stream().map(resultsByKey::get).filter(Objects::nonNull).toList();
-      if (results.size() == read.keys.size()) {
-        return results;
-      }
-      for (Result result : results) {
-        if (!(result instanceof Sequenced
-            || result instanceof Unsequenced
-            || result instanceof Behind)) {
-          return Collections.nCopies(read.keys.size(), result);
-        }
-      }
-      return null;
-    }
-
-    private void finishQuery(boolean isDeferred) {
-      queryCount--;
-      deferredQueryCount -= isDeferred ? 1 : 0;
-      if (!isDeferred && queryCount == deferredQueryCount) {
-        long elapsedNanos = context.getClock().readNanos() - firstQueryStartNanos;
-        setMergeDelay(wasFirstQueryMerged ? Math.min(mergeDelayNanos, 2 * elapsedNanos) : 0);
-      }
-      startQueries();
-      isolatedQueuesByPrefix.values().removeIf(ReadQueue::isIdle);
     }
   }
 }

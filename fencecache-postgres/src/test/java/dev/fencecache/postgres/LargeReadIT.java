@@ -71,7 +71,7 @@ class LargeReadIT extends PostgresFixture {
 
     var results =
         new RowQuery(catalogCache, Duration.ZERO, Duration.ZERO)
-            .readSmallRows(connection, keys, BODY_BYTES);
+            .readSmallRows(connection, keys, BODY_BYTES, _ -> {});
 
     assertThat(results.keySet()).hasSize(3).contains(Key.of(smallKey));
   }

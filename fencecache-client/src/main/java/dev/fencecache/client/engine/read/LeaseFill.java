@@ -48,6 +48,8 @@ final class LeaseFill implements Callback<OriginRead.Result> {
   private @Nullable Peer source;
   private @Nullable LeaseGrant sourceGrant;
   private boolean originAsked;
+  private @Nullable SourceCall pendingSourceCall;
+  private @Nullable RequestError originError;
 
   // One of them is set once the fill has ended.
   private @Nullable SignedAnswer signedAnswer;
@@ -88,7 +90,16 @@ final class LeaseFill implements Callback<OriginRead.Result> {
 
   @Override
   public void onFailure(RequestError error) {
-    if (!isFinished()) {
+    originError = error;
+    failIfNoAnswerIsExpected();
+  }
+
+  /** A failed hedge does not end the fill while the source can still answer in time. */
+  private void failIfNoAnswerIsExpected() {
+    RequestError error = originError;
+    if (error != null
+        && !isFinished()
+        && (pendingSourceCall == null || pendingSourceCall.isOverdue())) {
       failure = error;
       cacheNode.sendMessage(new CacheMessage.ReleaseLease(key, grant.leaseId(), error));
       endSourceLease();
@@ -139,6 +150,17 @@ final class LeaseFill implements Callback<OriginRead.Result> {
   private final class SourceCall extends Call {
     SourceCall(Peer peer) {
       super(peer);
+      pendingSourceCall = this;
+    }
+
+    boolean isOverdue() {
+      return !peer.isAvailable() || origins.clock.readNanos() - sentAtNanos > MAX_SOURCE_WAIT_NANOS;
+    }
+
+    private void continueWithoutSource() {
+      pendingSourceCall = null;
+      readOrigin();
+      failIfNoAnswerIsExpected();
     }
 
     @Override
@@ -161,7 +183,7 @@ final class LeaseFill implements Callback<OriginRead.Result> {
       } else if (reply instanceof LeaseGrant secondGrant) {
         sourceGrant = secondGrant;
         endSourceLease();
-        readOrigin();
+        continueWithoutSource();
       } else if (reply instanceof CacheMessage.LargeValue && !large && !originAsked) {
         peer.sendLargeCall(new SourceCall(peer));
       } else {
@@ -175,18 +197,17 @@ final class LeaseFill implements Callback<OriginRead.Result> {
 
     @Override
     protected void onError(RequestError error) {
-      readOrigin();
+      continueWithoutSource();
     }
 
     @Override
     protected boolean onSlow() {
       peer.checkHealth();
-      if (!peer.isAvailable()
-          || origins.clock.readNanos() - sentAtNanos > MAX_SOURCE_WAIT_NANOS
-          || (!large && origins.router.getHedgeBudget().tryAcquire())) {
+      if (isOverdue() || (!originAsked && !large && origins.router.getHedgeBudget().tryAcquire())) {
         readOrigin();
       }
-      return originAsked;
+      failIfNoAnswerIsExpected();
+      return isFinished() || isOverdue();
     }
   }
 }

@@ -15,6 +15,7 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SignedAnswer;
 import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.database.ReadLimit;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.message.OriginMessage.ReadPriority;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Confined to the event loop.
  */
 final class OriginRead extends DeadlineQueue.Entry {
-  private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long TIMEOUT_NANOS = ReadLimit.TIMEOUT.toNanos();
   private static final int MAX_REPLICA_ATTEMPT_COUNT = 3;
   private static final int REPLICA_WAIT_MILLIS = 2;
   private static final int PRIMARY_WAIT_MILLIS = 100;
@@ -73,7 +74,7 @@ final class OriginRead extends DeadlineQueue.Entry {
   private final LogPosition floor;
   private final ReadPriority priority;
   private final List<ReplicaState> triedReplicas = new ArrayList<>(1);
-  private final List<Call> pendingCalls = new ArrayList<>(1);
+  private final List<ReadCall> pendingCalls = new ArrayList<>(1);
   private long backoffReductionNanos;
   private boolean withProbe;
   private boolean primaryRequired;
@@ -133,6 +134,12 @@ final class OriginRead extends DeadlineQueue.Entry {
 
   @Override
   protected final void onDeadline() {
+    // An origin answers pings although its database is silent. The retry must avoid it.
+    for (ReadCall call : pendingCalls) {
+      if (call.replica != null) {
+        call.replica.recordUnavailable(clock.readNanos());
+      }
+    }
     fail(RequestError.of(ErrorCode.UNAVAILABLE, "no origin replied"));
   }
 

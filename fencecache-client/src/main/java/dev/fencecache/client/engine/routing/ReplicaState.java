@@ -24,7 +24,7 @@ public final class ReplicaState {
     observedAtNanos = nowNanos;
   }
 
-  /** Records that the replica is starting, or is in another history. */
+  /** Records that the replica is starting, does not answer, or is in another history. */
   public void recordUnavailable(long nowNanos) {
     recordPosition(-1, ProbeWindow.UNKNOWN_AGE, nowNanos);
   }

@@ -1,0 +1,342 @@
+package dev.fencecache.postgres;
+
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.database.ReadLimit;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.postgres.ReadQueue.Query;
+import dev.fencecache.postgres.RowQuery.Behind;
+import dev.fencecache.postgres.RowQuery.Blocked;
+import dev.fencecache.postgres.RowQuery.Measurement;
+import dev.fencecache.postgres.RowQuery.Result;
+import dev.fencecache.postgres.RowQuery.Sequenced;
+import dev.fencecache.postgres.RowQuery.Unsequenced;
+import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.schema.Definition;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns each read to a {@link ReadQueue}, until a query has a result for each of its keys.
+ *
+ * <p>Reads share one queue, whose statements time out quickly. Background batches have another,
+ * because each takes as long as ten misses. A table or view is isolated, in a queue of its own,
+ * exactly while its last statement was locked or slow. Confined to the event loop.
+ */
+final class ReadDispatcher {
+  private static final int SHARED_QUERY_COUNT = 4;
+  private static final int BACKGROUND_QUERY_COUNT = 3;
+
+  /** For all isolated tables together. Each of them can run one query beyond that. */
+  private static final int ISOLATED_QUERY_COUNT = 4;
+
+  /** Well below a full query of an isolated table, so that an overloaded one stays isolated. */
+  private static final long SLOW_STATEMENT_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** What a table's last statement has shown, which selects the timeouts of the next. */
+  enum TableState {
+    NORMAL,
+    SLOW,
+    LOCKED;
+
+    static TableState classifyStatement(Measurement statement) {
+      if (statement.isLocked()) {
+        return LOCKED;
+      }
+      return statement.durationNanos() > SLOW_STATEMENT_NANOS ? SLOW : NORMAL;
+    }
+  }
+
+  record QueryResult(Map<Key, Result> resultsByKey, List<Measurement> measurements) {}
+
+  /** The database and the consumer of its results. */
+  interface Reader {
+    @Nullable Definition findDefinition(Key key);
+
+    /** Runs {@code query} with the timeouts for {@code state}, and later one of the handlers. */
+    void runQuery(
+        Query query,
+        TableState state,
+        Consumer<QueryResult> successHandler,
+        Consumer<SQLException> failureHandler);
+
+    /** Receives a result per key, none of which is {@link Blocked}. */
+    void handleResults(PendingRead read, List<Result> results);
+
+    void countFailedRead(Definition definition);
+  }
+
+  private final NodeContext context;
+  private final Reader reader;
+  private final SharedQueue sharedQueue;
+  private final SharedQueue backgroundQueue;
+
+  /** A queue outlasts its table's isolation until it has run its remaining reads. */
+  private final Map<String, TableQueue> tableQueuesByPrefix = new HashMap<>();
+
+  private boolean wasLastReadPrimary;
+
+  ReadDispatcher(NodeContext context, Reader reader) {
+    this.context = context;
+    this.reader = reader;
+    sharedQueue = new SharedQueue(SHARED_QUERY_COUNT);
+    backgroundQueue = new SharedQueue(BACKGROUND_QUERY_COUNT);
+  }
+
+  void addRead(PendingRead read) {
+    wasLastReadPrimary = read.isPrimary();
+    selectQueue(read).offerRead(read);
+  }
+
+  boolean hasTableQueues() {
+    return !tableQueuesByPrefix.isEmpty();
+  }
+
+  /** Returns the error with which an isolated table's queue refuses new reads, or null. */
+  @Nullable RequestError findRefusal(Definition definition) {
+    TableQueue queue = findIsolatedQueue(definition);
+    return queue != null && queue.isFull(wasLastReadPrimary) ? queue.createRefusal() : null;
+  }
+
+  private @Nullable TableQueue findIsolatedQueue(@Nullable Definition definition) {
+    TableQueue queue = definition == null ? null : tableQueuesByPrefix.get(definition.keyPrefix());
+    return queue == null || queue.state == TableState.NORMAL ? null : queue;
+  }
+
+  private ReadQueue selectQueue(PendingRead read) {
+    if (hasTableQueues()) {
+      for (Key key : read.keys()) {
+        TableQueue queue = findIsolatedQueue(reader.findDefinition(key));
+        if (queue != null) {
+          return queue;
+        }
+      }
+    }
+    // A client's background read has one key, and readers can wait on its lease.
+    return read.isBackground() && read.keys().size() > 1 ? backgroundQueue : sharedQueue;
+  }
+
+  private TableQueue getTableQueue(Definition definition) {
+    return tableQueuesByPrefix.computeIfAbsent(
+        definition.keyPrefix(), _ -> new TableQueue(definition));
+  }
+
+  private void submitQuery(ReadQueue queue, Query query, TableState state) {
+    reader.runQuery(
+        query,
+        state,
+        result -> {
+          result.measurements.forEach(statement -> applyMeasurement(queue, state, statement));
+          var completions = new ArrayList<Runnable>();
+          for (int index = 0; index < query.reads().size(); index++) {
+            dispatchRead(query, index, state, result.resultsByKey, completions);
+          }
+          finishQuery(queue, query);
+          completions.forEach(Runnable::run);
+        },
+        exception -> {
+          finishQuery(queue, query);
+          query.reads().forEach(read -> handleFailure(read, exception));
+        });
+  }
+
+  private void finishQuery(ReadQueue queue, Query query) {
+    queue.finishQuery(query);
+    tableQueuesByPrefix.values().removeIf(TableQueue::isUnused);
+  }
+
+  /** The only place where a table enters or leaves isolation. */
+  private void applyMeasurement(ReadQueue source, TableState queryState, Measurement statement) {
+    TableState state = TableState.classifyStatement(statement);
+    long keyCostNanos = statement.durationNanos() / statement.keyCount();
+    if (state == TableState.NORMAL) {
+      if (source instanceof SharedQueue) {
+        source.setKeyCostNanos(keyCostNanos);
+      }
+      if (!tableQueuesByPrefix.containsKey(statement.definition().keyPrefix())) {
+        return;
+      }
+    }
+    TableQueue queue = getTableQueue(statement.definition());
+    boolean entersIsolation = queue.state == TableState.NORMAL && state != TableState.NORMAL;
+    queue.state = state;
+    if (state != TableState.LOCKED) {
+      // A wait for a lock is no cost of the keys.
+      queue.setKeyCostNanos(
+          queryState == TableState.LOCKED
+              ? Math.min(keyCostNanos, queue.getKeyCostNanos())
+              : keyCostNanos);
+    }
+    if (entersIsolation && !queue.declinesReads(wasLastReadPrimary)) {
+      sharedQueue.moveReads(read -> selectQueue(read).equals(queue), queue);
+      backgroundQueue.moveReads(read -> selectQueue(read).equals(queue), queue);
+    }
+  }
+
+  /** Queues the read at {@code index} again, or adds its outcome to {@code completions}. */
+  private void dispatchRead(
+      Query query,
+      int index,
+      TableState queryState,
+      Map<Key, Result> resultsByKey,
+      List<Runnable> completions) {
+    PendingRead read = query.reads().get(index);
+    List<Result> results = findResults(read, resultsByKey);
+    if (results == null) {
+      if (query.isDeferred() && query.reads().size() == 1) {
+        completions.add(() -> read.callback().onFailure(ReadLimit.ERROR));
+      } else {
+        selectQueue(read).deferRead(read, query.isDeferred() && index == 0);
+      }
+      return;
+    }
+    for (Result result : results) {
+      if (result instanceof Blocked blocked) {
+        TableQueue queue = getTableQueue(blocked.definition());
+        boolean hasLongerTimeout =
+            queryState == TableState.NORMAL
+                || (queryState == TableState.SLOW && blocked.isLocked());
+        if (hasLongerTimeout && (queue.isIdle() || !queue.declinesReads(read.isPrimary()))) {
+          queue.returnRead(blocked.isLocked() ? read.withMetLock() : read);
+        } else {
+          reader.countFailedRead(blocked.definition());
+          completions.add(() -> read.failOrDecline(ErrorCode.UNAVAILABLE, blocked.detail()));
+        }
+        return;
+      }
+    }
+    completions.add(() -> reader.handleResults(read, results));
+  }
+
+  /** Returns a result per key, or null if {@code read} needs keys that the query omitted. */
+  private static @Nullable List<Result> findResults(
+      PendingRead read, Map<Key, Result> resultsByKey) {
+    List<Result> results =
+        read.keys().stream().map(resultsByKey::get).filter(Objects::nonNull).toList();
+    if (results.size() == read.keys().size()) {
+      return results;
+    }
+    for (Result result : results) {
+      if (!(result instanceof Sequenced
+          || result instanceof Unsequenced
+          || result instanceof Behind)) {
+        return Collections.nCopies(read.keys().size(), result);
+      }
+    }
+    return null;
+  }
+
+  private static void handleFailure(PendingRead read, SQLException exception) {
+    // A recovery conflict, or a lock that the standby holds while it replays DDL.
+    if (!read.isPrimary() && Sql.hasState(exception, "40", "55P03")) {
+      read.decline();
+    } else {
+      read.fail(ErrorCode.UNAVAILABLE, Sql.describeFailure(exception));
+    }
+  }
+
+  private final class SharedQueue extends ReadQueue {
+    private final int maxQueryCount;
+
+    SharedQueue(int maxQueryCount) {
+      super(context);
+      this.maxQueryCount = maxQueryCount;
+    }
+
+    @Override
+    int getMaxQueryCount() {
+      return maxQueryCount;
+    }
+
+    @Override
+    int getMaxKeysPerQuery() {
+      return MAX_KEYS_PER_QUERY;
+    }
+
+    @Override
+    void runQuery(Query query) {
+      submitQuery(this, query, TableState.NORMAL);
+    }
+
+    @Override
+    void refuseRead(PendingRead read) {
+      read.failOrDecline(ErrorCode.OVERLOADED, "too many reads await PostgreSQL");
+    }
+  }
+
+  private final class TableQueue extends ReadQueue {
+    private final Definition definition;
+    private TableState state = TableState.NORMAL;
+
+    TableQueue(Definition definition) {
+      super(context);
+      this.definition = definition;
+    }
+
+    boolean isUnused() {
+      return state == TableState.NORMAL && isIdle();
+    }
+
+    /**
+     * Only inexpensive keys show that the server is overloaded. For the others, {@code OVERLOADED}
+     * would make the client refuse its reads of other tables too.
+     */
+    RequestError createRefusal() {
+      return RequestError.of(
+          state == TableState.LOCKED || getKeyCostNanos() > SLOW_STATEMENT_NANOS
+              ? ErrorCode.UNAVAILABLE
+              : ErrorCode.OVERLOADED,
+          definition.describeName() + " is locked or slow");
+    }
+
+    /** On a standby, one waiting read suffices to notice the end of a lock. */
+    boolean declinesReads(boolean isPrimary) {
+      return !isPrimary && state == TableState.LOCKED;
+    }
+
+    @Override
+    boolean isFull(boolean isPrimary) {
+      return (declinesReads(isPrimary) && !isIdle()) || super.isFull(isPrimary);
+    }
+
+    @Override
+    int getMaxQueryCount() {
+      if (state == TableState.LOCKED) {
+        return 1;
+      }
+      int otherQueryCount = -getQueryCount();
+      for (TableQueue queue : tableQueuesByPrefix.values()) {
+        otherQueryCount += queue.getQueryCount();
+      }
+      return Math.max(1, ISOLATED_QUERY_COUNT - otherQueryCount);
+    }
+
+    @Override
+    int getMaxKeysPerQuery() {
+      return (int) Math.min(MAX_KEYS_PER_QUERY, computeKeyCapacity());
+    }
+
+    @Override
+    void runQuery(Query query) {
+      boolean waitsForLock =
+          state == TableState.LOCKED || query.reads().stream().anyMatch(PendingRead::hasMetLock);
+      submitQuery(this, query, waitsForLock ? TableState.LOCKED : TableState.SLOW);
+    }
+
+    @Override
+    void refuseRead(PendingRead read) {
+      reader.countFailedRead(definition);
+      RequestError refusal = createRefusal();
+      read.failOrDecline(refusal.code(), refusal.detail());
+    }
+  }
+}
