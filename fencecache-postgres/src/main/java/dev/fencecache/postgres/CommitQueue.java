@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs API transactions in groups that share a database transaction. A commit runs alone if its
@@ -109,6 +110,8 @@ final class CommitQueue {
   /** In the order of arrival. */
   private final Set<Entry> entries = new LinkedHashSet<>();
 
+  private final DependencyIndex<Entry> dependencyIndex = new DependencyIndex<>();
+
   /** The key prefixes whose commits must run alone, with their bytes. */
   private final Map<String, byte[]> exclusivePrefixes = new HashMap<>();
 
@@ -145,6 +148,7 @@ final class CommitQueue {
     entry.mustRunAlone =
         commit.getKeys().size() > MAX_SHARING_ROW_COUNT || hasExclusivePrefix(commit);
     entries.add(entry);
+    dependencyIndex.addCommit(entry, commit.getDependencies());
     queuedBytes += entry.byteCount;
     if (entry.mustRunAlone) {
       scheduleSingleStart();
@@ -226,48 +230,49 @@ final class CommitQueue {
     }
     long nowNanos = context.getClock().readNanos();
     refuseOverdueCommits(nowNanos);
-    var earlierKeys = new HashSet<Object>();
     for (Entry entry : entries) {
       Pool pool = countFreeConnections(Pool.WAITING) > 0 ? Pool.WAITING : Pool.NON_WAITING;
       if (countFreeConnections(pool) == 0) {
         return;
       }
-      if (isSerial()
-          && !entry.mustRunAlone
-          && Collections.disjoint(earlierKeys, entry.commit.getDependencies())) {
+      if (isSerial() && !entry.mustRunAlone && !isBlocked(entry, List.of())) {
         // The next attempt is the group of this older commit.
         return;
       }
       if (entry.mustRunAlone
           && !entry.isRunning
           && (pool == Pool.WAITING || nowNanos - entry.backoffEndNanos >= 0)
-          && Collections.disjoint(earlierKeys, entry.commit.getDependencies())) {
-        startSeries(pool == Pool.WAITING ? listSeries(entry) : List.of(List.of(entry)), pool);
+          && !isBlocked(entry, List.of())) {
+        List<Entry> series = pool == Pool.WAITING ? listSeries(entry) : List.of(entry);
+        startSeries(series.stream().map(List::of).toList(), pool);
       }
-      earlierKeys.addAll(entry.commit.getDependencies());
     }
   }
 
+  /** Returns whether {@code entry} must wait for an earlier commit outside {@code series}. */
+  private boolean isBlocked(Entry entry, List<Entry> series) {
+    return dependencyIndex.isBlocked(entry, entry.commit.getDependencies(), series::contains);
+  }
+
   /** Returns {@code first} and the successors in its pipeline that wait for nothing else. */
-  private List<List<Entry>> listSeries(Entry first) {
-    var series = new ArrayList<>(List.of(List.of(first)));
-    var otherKeys = new HashSet<Object>();
-    Entry last = first;
-    for (Entry entry : entries) {
-      if (series.size() == MAX_SERIES_LENGTH) {
-        break;
-      } else if (!entry.equals(first)
-          && entry.commit.follows(last.commit)
-          && entry.mustRunAlone
-          && !entry.isRunning
-          && Collections.disjoint(otherKeys, entry.commit.getDependencies())) {
-        series.add(List.of(entry));
-        last = entry;
-      } else if (!entry.equals(first)) {
-        otherKeys.addAll(entry.commit.getDependencies());
-      }
+  private List<Entry> listSeries(Entry first) {
+    var series = new ArrayList<Entry>();
+    for (Entry next = first;
+        next != null && series.size() < MAX_SERIES_LENGTH;
+        next = findSuccessor(series)) {
+      series.add(next);
     }
     return series;
+  }
+
+  private @Nullable Entry findSuccessor(List<Entry> series) {
+    PendingCommit last = series.getLast().commit;
+    for (Entry entry : dependencyIndex.getCommits(last.getRequestId())) {
+      if (entry.commit.follows(last) && !series.contains(entry)) {
+        return entry.mustRunAlone && !entry.isRunning && !isBlocked(entry, series) ? entry : null;
+      }
+    }
+    return null;
   }
 
   private void scheduleGroupStart() {
@@ -443,6 +448,7 @@ final class CommitQueue {
     entry.isRunning = false;
     if (entry.commit.isFinished()) {
       entries.remove(entry);
+      dependencyIndex.removeCommit(entry, entry.commit.getDependencies());
       queuedBytes -= entry.byteCount;
       RequestId repeatableId = entry.commit.findRepeatableId();
       if (repeatableId != null) {

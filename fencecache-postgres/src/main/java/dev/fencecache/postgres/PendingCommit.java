@@ -123,6 +123,10 @@ final class PendingCommit {
     return isFinished;
   }
 
+  RequestId getRequestId() {
+    return transaction.requestId();
+  }
+
   boolean follows(PendingCommit other) {
     return other.transaction.requestId().equals(attempt.predecessorId());
   }
