@@ -1,6 +1,8 @@
 """Uses the archives as a user does, outside the checkout. scripts/test and scripts/package build them."""
 
+import os
 import re
+import shutil
 import subprocess
 import tarfile
 import zipfile
@@ -48,8 +50,26 @@ def test_server_archive_runs_postgres_example_of_readme(installation: Cluster) -
 
     output = subprocess.check_output(["bash", "-euc", example], cwd=home, text=True, timeout=600)
 
+    assert "confirm_primary()" in output
     assert expected_values
     assert re.search(".*".join(map(re.escape, expected_values)), output, re.DOTALL)
+
+
+def test_other_user_starts_with_the_start_up_cache_of_the_installation(directory: Path, installation: Cluster) -> None:
+    options = ["--relays=1", "--caches=1", "--replicas=0"]
+    assert "Creating the start-up cache" in installation.run_command("up", *options).stderr
+    installation.stop_nodes()
+    subprocess.run(["chmod", "-R", "a+rX", installation.program.parent / "aot"], check=True)
+    home = directory / "home"
+    home.mkdir()
+    shutil.chown(home, "nobody")
+
+    result = subprocess.run(
+        ["sh", "-c", '"$0" up "$@" && "$0" down', installation.program, *options], user="nobody", cwd=home,
+        env={**os.environ, "HOME": str(home), "XDG_CACHE_HOME": str(home)}, text=True, capture_output=True, timeout=600)
+
+    assert result.returncode == 0, result.stderr
+    assert "Creating the start-up cache" not in result.stderr
 
 
 def test_tools_come_only_with_their_archive(directory: Path, installation: Cluster) -> None:

@@ -27,12 +27,14 @@ record HostLayout(
   /** Creates the members, with each host's ports numbered from {@code firstPort}. */
   List<MemberConfig> createMembers(Topology topology, int firstPort, boolean postgres) {
     var portsByHost = new HashMap<String, Iterator<Integer>>();
-    return assignZones(
+    List<MemberConfig> members =
         topology.createMembers(
             role -> hostsByRole.getOrDefault(role, listSharedHosts(role, postgres)),
             host ->
                 portsByHost.computeIfAbsent(
-                    host, _ -> IntStream.iterate(firstPort, port -> port + 1).iterator())));
+                    host, _ -> IntStream.iterate(firstPort, port -> port + 1).iterator()));
+    members.forEach(MemberConfig::checkNewHost);
+    return assignZones(members);
   }
 
   /** The first zone has the PostgreSQL primary, so the standbys begin in the second. */
@@ -44,7 +46,10 @@ record HostLayout(
     return hosts;
   }
 
-  /** Gives each member its host's zone. On loopback, each role's nodes take the zones in turn. */
+  /**
+   * Gives each member its host's zone. On a single loopback host, each role's nodes take the zones
+   * in turn.
+   */
   private List<MemberConfig> assignZones(List<MemberConfig> members) {
     if (zones.isEmpty()) {
       return members;
@@ -69,7 +74,7 @@ record HostLayout(
       int index = counts.merge(member.role(), 1, Integer::sum) - 1;
       result.add(
           member.withZone(
-              member.isLoopbackOnly()
+              member.isLoopbackOnly() && sharedHosts.size() == 1
                   ? zones.get(index % zones.size())
                   : zonesByHost.get(member.host())));
     }

@@ -41,6 +41,7 @@ final class MemberChange {
     // The file can still list the id of a removed replica as unpromotable.
     ClusterConfig newConfig =
         (postgresUrl == null ? oldConfig : oldConfig.withoutMember(nodeId)).withMember(member);
+    member.checkNewHost();
     deployment.checkMemberSecrets(member);
     if (postgresUrl != null) {
       PostgresConfig.addStandby(deployment, nodeId, postgresUrl);
@@ -136,6 +137,7 @@ final class MemberChange {
     MemberConfig member = deployment.config().getMember(nodeId);
     ClusterConfig newConfig = deployment.config().withMember(replacement);
     if (hasHostOption) {
+      replacement.checkNewHost();
       deployment.checkMemberSecrets(replacement);
     }
     MembershipAdmin.checkQuorumWithout(deployment, nodeId);

@@ -8,6 +8,7 @@ import dev.fencecache.postgres.failover.CommitGuard;
 import dev.fencecache.postgres.failover.FailoverMode;
 import dev.fencecache.postgres.failover.PrimaryStatus;
 import dev.fencecache.postgres.failover.ReplicationBarrier;
+import dev.fencecache.postgres.failover.ServerStatus;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
@@ -305,6 +306,11 @@ public final class PostgresCommand {
                 result,
                 names.isEmpty() ? "the current schema and triggers" : String.join(", ", names),
                 new JdbcUrl(target.url));
+            if (ServerStatus.fetch(connection).isInstalled()
+                && FailoverMode.load(connection) == null) {
+              console.printLine(
+                  "After a promotion or a point-in-time restore, writes to these tables fail until you run \"SELECT fencecache.confirm_primary()\". See --failover.");
+            }
           }
         });
   }

@@ -38,6 +38,32 @@ class InitZonesTest {
   }
 
   @Test
+  void givesEachMemberTheZoneOfItsLoopbackAddress() {
+    var hosts = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");
+    runInit("--zones=0,1,2", "--hosts=" + String.join(",", hosts), "--cache-hosts=127.0.0.3")
+        .assertSuccess();
+
+    assertThat(readConfig().members())
+        .allMatch(member -> String.valueOf(hosts.indexOf(member.host())).equals(member.zone()));
+  }
+
+  @Test
+  void writesNothingForAHostNameThatTlsAndUrisRefuse() {
+    runInit("--hosts=a,shop_cache_1,c").assertUsageError("host=shop_cache_1");
+    assertThat(directory.resolve(ConfigFile.DEFAULT_NAME)).doesNotExist();
+
+    runInit("--hosts=a,shop-cache-1,fd00::1").assertSuccess();
+    CommandResult.runCommand(
+            "member",
+            "add",
+            "cache",
+            "--host=shop_cache_2",
+            "--config",
+            directory.resolve(ConfigFile.DEFAULT_NAME))
+        .assertUsageError("host=shop_cache_2");
+  }
+
+  @Test
   void reportsEachZoneWhoseLossWouldStopTheCluster() {
     runInit("--zones=a,b", "--relays=1", "--gateways=1").assertSuccess();
 

@@ -10,6 +10,8 @@ import dev.fencecache.core.data.Limits;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -160,6 +162,20 @@ public record MemberConfig(
   private static boolean isLoopback(String host) {
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
     return literal == null ? host.equals("localhost") : literal.isLoopbackAddress();
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if TLS and URIs refuse the host's name. An existing
+   * file can have such a name, because nodes without TLS accept it.
+   */
+  public void checkNewHost() {
+    try {
+      var _ = new URI("https", host, null, null);
+    } catch (URISyntaxException e) {
+      throw new IllegalArgumentException(
+          "host=" + host + " must be an IP address, or a name of letters, digits, hyphens and dots",
+          e);
+    }
   }
 
   private static void checkHost(String name, @Nullable String host) {

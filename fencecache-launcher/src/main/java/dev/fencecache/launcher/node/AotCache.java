@@ -26,11 +26,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The JVM's ahead-of-time cache of loaded classes, which shortens the start of a node. It is
- * created on first use for each build and JDK, in the directory that the start script names.
+ * created on first use for each build and JDK, in the directory that the start script names, unless
+ * the installation has it already.
  */
 public final class AotCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(AotCache.class);
   private static final String DIRECTORY_PROPERTY = "fencecache.aot.directory";
+  private static final String HOME_PROPERTY = "fencecache.home";
   private static final Duration TRAINING_TIMEOUT = Duration.ofMinutes(3);
   private static final Map<Boolean, Optional<String>> PREFIXES_BY_TLS = new HashMap<>();
 
@@ -63,7 +65,14 @@ public final class AotCache {
 
   /** Returns the prefix of the files' paths, unless they cannot be created. */
   private static Optional<String> prepareFiles(Path directory, boolean tls) {
-    String prefix = directory.resolve(computeFingerprint(tls).toString()).toString();
+    String fingerprint = computeFingerprint(tls).toString();
+    String installedPrefix =
+        Path.of(System.getProperty(HOME_PROPERTY, ""), "aot", fingerprint).toString();
+    // A complete file gets its name by a rename, so this needs no lock.
+    if (hasFiles(installedPrefix)) {
+      return Optional.of(installedPrefix);
+    }
+    String prefix = directory.resolve(fingerprint).toString();
     try (FileChannel _ =
         FileOperations.lockFile(Files.createDirectories(directory).resolve(".lock"))) {
       if (!hasFiles(prefix)) {
@@ -81,7 +90,7 @@ public final class AotCache {
   }
 
   private static boolean hasFiles(String prefix) {
-    return TRAINED_ROLES.stream().allMatch(role -> Files.exists(getFile(prefix, role)));
+    return TRAINED_ROLES.stream().allMatch(role -> Files.isReadable(getFile(prefix, role)));
   }
 
   /** Returns a hash of everything whose change makes the JVM reject the file. */
