@@ -1,6 +1,7 @@
 package dev.fencecache.transport;
 
 import dev.fencecache.core.codec.MessageCodec;
+import dev.fencecache.core.runtime.NodeContext;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -11,11 +12,13 @@ import java.util.Set;
  */
 final class ConnectionSet {
   private final Set<NettyConnection> connections = new HashSet<>();
+  private final FrameThrottle throttle;
   private long maxBufferedBytes;
   // The sum of each connection's last measurement; an overestimate, since sockets drain unobserved.
   private long bufferedBytes;
 
-  ConnectionSet(long maxBufferedBytes) {
+  ConnectionSet(NodeContext context, long maxBufferedBytes) {
+    throttle = new FrameThrottle(context);
     this.maxBufferedBytes = maxBufferedBytes;
   }
 
@@ -26,6 +29,16 @@ final class ConnectionSet {
   void removeConnection(NettyConnection connection) {
     connections.remove(connection);
     bufferedBytes += connection.measureBufferGrowth();
+    recordUndecodedBytes(connection, 0);
+  }
+
+  /** Clients' incomplete frames get half of the limit before all but one of them are paused. */
+  void recordUndecodedBytes(NettyConnection connection, int byteCount) {
+    throttle.recordBytes(connection, byteCount, maxBufferedBytes / 2);
+  }
+
+  boolean isPaused(NettyConnection connection) {
+    return throttle.isPaused(connection);
   }
 
   List<NettyConnection> listConnections() {
@@ -56,6 +69,7 @@ final class ConnectionSet {
 
   /**
    * Clients cannot displace a link between nodes, unless such links hold over half of the limit.
+   * The frame that others wait for is closed last.
    */
   private NettyConnection selectConnectionToClose() {
     long clientBytes =
@@ -66,7 +80,11 @@ final class ConnectionSet {
     boolean fromClient = clientBytes >= bufferedBytes - clientBytes;
     return connections.stream()
         .filter(connection -> connection.isFromClient() == fromClient)
-        .max(Comparator.comparingLong(NettyConnection::getMeasuredBytes))
+        .max(
+            Comparator.comparing(
+                    (NettyConnection connection) ->
+                        !throttle.isLeader(connection) && connection.getMeasuredBytes() > 0)
+                .thenComparingLong(NettyConnection::getMeasuredBytes))
         .orElseThrow();
   }
 }

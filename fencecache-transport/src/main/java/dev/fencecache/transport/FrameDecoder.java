@@ -40,6 +40,10 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     return bytes.capacity();
   }
 
+  int getUndecodedBytes() {
+    return bytes.readableBytes();
+  }
+
   /** Dispatches the messages that have arrived. */
   void runTurn() {
     connection.startTurn();

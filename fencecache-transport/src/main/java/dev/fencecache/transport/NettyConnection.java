@@ -260,9 +260,16 @@ final class NettyConnection implements Connection {
       flush();
     }
     if (!closed) {
-      getChannel().config().setAutoRead(!isStalled());
+      // A stalled connection holds complete frames, and is not read anyway.
+      runtime.connections.recordUndecodedBytes(
+          this, isFromClient() && !isStalled() ? decoder.getUndecodedBytes() : 0);
+      updateReading();
       runtime.connections.enforceBufferLimit(this);
     }
+  }
+
+  void updateReading() {
+    getChannel().config().setAutoRead(!isStalled() && !runtime.connections.isPaused(this));
   }
 
   void handleFailure(Throwable error) {

@@ -105,7 +105,7 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
     errors = new ErrorReporter(metrics);
     quota = opener.getQuota();
     eventLoop = Sockets.createEventLoop("fencecache-loop");
-    connections = new ConnectionSet(settings.maxBufferedBytes());
+    connections = new ConnectionSet(this, settings.maxBufferedBytes());
   }
 
   /**
