@@ -407,6 +407,11 @@ public final class CommitOperation extends Operation {
     }
 
     @Override
+    protected int getRequestBytes() {
+      return byteCount;
+    }
+
+    @Override
     protected void onReply(Message reply) {
       if (reply instanceof OriginMessage.CommitReply commitReply) {
 

@@ -28,6 +28,11 @@ public abstract class Call extends DeadlineQueue.Entry {
 
   protected abstract Message createRequest();
 
+  /** Returns about the size of the request, or 0 if that is always small. It must not change. */
+  protected int getRequestBytes() {
+    return 0;
+  }
+
   protected abstract void onReply(Message reply);
 
   protected abstract void onError(RequestError error);

@@ -21,6 +21,12 @@ public final class Peer implements ConnectionHandler {
   static final Duration CLOCK_SAMPLE_INTERVAL = Duration.ofSeconds(30);
 
   private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
+
+  /** A larger request extends the timeout of the calls on its link, as if sent at 1 Mbit/s. */
+  private static final int MAX_SMALL_REQUEST_BYTES = 64 * 1024;
+
+  private static final long SEND_NANOS_PER_BYTE = 8000;
+
   private static final long DEFERRAL_NANOS = Duration.ofMillis(40).toNanos();
   private static final int MAX_CALL_COUNT = 131_072;
 
@@ -57,6 +63,9 @@ public final class Peer implements ConnectionHandler {
   private boolean local;
   private long repliedAtNanos;
   private long backoffEndNanos;
+
+  // The sum of computeSendNanos over the calls in progress.
+  private long sendNanos;
 
   // True during the first connection attempt too, which buffers what is sent.
   private boolean connected = true;
@@ -267,7 +276,7 @@ public final class Peer implements ConnectionHandler {
   void handleDeadline(Call call) {
     long nowNanos = clock.readNanos();
     long elapsedNanos = nowNanos - call.sentAtNanos;
-    if (elapsedNanos < CALL_TIMEOUT_NANOS || !call.slow) {
+    if (elapsedNanos < CALL_TIMEOUT_NANOS + sendNanos || !call.slow) {
       call.slow = true;
       if (!hasRepliedSince(call.sentAtNanos)) {
         health.recordSilence();
@@ -280,6 +289,7 @@ public final class Peer implements ConnectionHandler {
       return;
     }
     calls.removeCall(call.callId);
+    unregisterCall(call);
     if (call.large) {
       largeLink.closeIfSilentSince(call.sentAtNanos);
     }
@@ -325,7 +335,7 @@ public final class Peer implements ConnectionHandler {
     if (call == null) {
       return;
     }
-    deadlines.cancel(call);
+    unregisterCall(call);
     if (call.measured) {
       recordLatency(call.large, nowNanos - call.sentAtNanos, nowNanos);
     }
@@ -361,8 +371,18 @@ public final class Peer implements ConnectionHandler {
   private void registerCall(Call call, long overdueNanos) {
     call.callId = calls.addCall(call);
     call.sentAtNanos = clock.readNanos();
-
+    sendNanos += computeSendNanos(call);
     deadlines.schedule(call, call.sentAtNanos + overdueNanos);
+  }
+
+  private void unregisterCall(Call call) {
+    deadlines.cancel(call);
+    sendNanos -= computeSendNanos(call);
+  }
+
+  private static long computeSendNanos(Call call) {
+    int byteCount = call.getRequestBytes();
+    return byteCount > MAX_SMALL_REQUEST_BYTES ? byteCount * SEND_NANOS_PER_BYTE : 0;
   }
 
   /** Ends the calls that meet {@code condition} with {@link Call#onLoss}. */
@@ -370,7 +390,7 @@ public final class Peer implements ConnectionHandler {
     calls.removeCalls(
         condition,
         call -> {
-          deadlines.cancel(call);
+          unregisterCall(call);
           call.onLoss("node=" + member.id() + " " + cause);
         });
   }
