@@ -4,8 +4,12 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +25,13 @@ final class ConnectionQuota {
   private static final int MAX_RESERVED_DESCRIPTOR_COUNT = 4096;
   private static final int MAX_UNAUTHENTICATED_COUNT = 10_000;
 
+  /** A peer chooses its id, so the connections of all clients together need a limit too. */
+  private static final long MEAN_CONNECTIONS_PER_CLIENT = 4;
+
   private final ErrorReporter errors;
   private final Set<Channel> unauthenticated = new LinkedHashSet<>();
-  private final Set<Channel> clients = new HashSet<>();
+  private final Map<Channel, String> clientIds = new HashMap<>();
+  private final Map<String, Set<Channel>> channelsByClientId = new HashMap<>();
   private final ArrayDeque<Channel> readers = new ArrayDeque<>();
   private final Set<Channel> pausedListeners = new HashSet<>();
   private long maxOpenCount;
@@ -65,49 +73,71 @@ final class ConnectionQuota {
   }
 
   synchronized boolean hasClientDescriptor() {
-    return clients.size() < maxOpenCount - maxOpenCount / 4;
+    return clientIds.size() < maxOpenCount - maxOpenCount / 4;
   }
 
-  /** Admits a client and returns null, or returns the limit that refuses it. */
-  synchronized @Nullable String admitClient(Channel channel, int maxConnectionCount) {
-    if (clients.size() >= maxConnectionCount) {
-      return "max_connection_count=" + maxConnectionCount + " is reached";
-    }
-    if (!hasClientDescriptor()) {
-      return "the node's file descriptor limit (ulimit -n) allows client_count=" + clients.size();
-    }
-    if (unauthenticated.remove(channel)) {
-      clients.add(channel);
-    }
-    return null;
+  /** Admits a caller of another protocol and returns null, or returns the limit that refuses it. */
+  synchronized @Nullable String admitCaller(Channel channel) {
+    return admitClient(channel, "", Integer.MAX_VALUE);
   }
 
   /** Like {@link #admitClient}, for a client that a writer may replace. */
-  synchronized @Nullable String admitReader(Channel channel, int maxConnectionCount) {
-    String limit = admitClient(channel, maxConnectionCount);
-    if (clients.contains(channel)) {
+  synchronized @Nullable String admitReader(Channel channel, String clientId, int maxClientCount) {
+    String limit = admitClient(channel, clientId, maxClientCount);
+    if (clientIds.containsKey(channel)) {
       readers.add(channel);
     }
     return limit;
   }
 
   /** Like {@link #admitClient}, but at a limit it closes the newest reader, if there is one. */
-  synchronized @Nullable String admitWriter(Channel channel, int maxConnectionCount) {
-    String limit = admitClient(channel, maxConnectionCount);
-    if (limit == null || readers.isEmpty()) {
-      return limit;
+  synchronized @Nullable String admitWriter(Channel channel, String clientId, int maxClientCount) {
+    String limit = admitClient(channel, clientId, maxClientCount);
+    while (limit != null && !readers.isEmpty()) {
+      String readerId = clientIds.get(readers.getLast());
+      for (Channel reader : List.copyOf(Objects.requireNonNull(channelsByClientId.get(readerId)))) {
+        if (readers.removeLastOccurrence(reader)) {
+          removeClientChannel(reader);
+          errors.reportDroppedConnection("connection_limit", reader.remoteAddress(), limit);
+          reader.close();
+        }
+      }
+      limit = admitClient(channel, clientId, maxClientCount);
     }
-    Channel newest = readers.removeLast();
-    clients.remove(newest);
-    errors.reportDroppedConnection("connection_limit", newest.remoteAddress(), limit);
-    newest.close();
-    return admitClient(channel, maxConnectionCount);
+    return limit;
+  }
+
+  /** Admits a connection of a client and returns null, or returns the limit that refuses it. */
+  private @Nullable String admitClient(Channel channel, String clientId, int maxClientCount) {
+    if ((channelsByClientId.size() >= maxClientCount && !channelsByClientId.containsKey(clientId))
+        || clientIds.size() >= MEAN_CONNECTIONS_PER_CLIENT * maxClientCount) {
+      return "max_connection_count=%d is reached, with client_count=%d and connection_count=%d"
+          .formatted(maxClientCount, channelsByClientId.size(), clientIds.size());
+    }
+    if (!hasClientDescriptor()) {
+      return "the node's file descriptor limit (ulimit -n) allows connection_count="
+          + clientIds.size();
+    }
+    if (unauthenticated.remove(channel)) {
+      clientIds.put(channel, clientId);
+      channelsByClientId.computeIfAbsent(clientId, id -> new HashSet<>()).add(channel);
+    }
+    return null;
+  }
+
+  private void removeClientChannel(Channel channel) {
+    String clientId = clientIds.remove(channel);
+    if (clientId != null) {
+      channelsByClientId.computeIfPresent(
+          clientId,
+          (id, channels) -> channels.remove(channel) && channels.isEmpty() ? null : channels);
+    }
   }
 
   private synchronized void removeChannel(Channel channel) {
     openCount--;
     unauthenticated.remove(channel);
-    clients.remove(channel);
+    removeClientChannel(channel);
     readers.remove(channel);
     pausedListeners.forEach(listener -> listener.config().setAutoRead(listener.isOpen()));
     pausedListeners.clear();

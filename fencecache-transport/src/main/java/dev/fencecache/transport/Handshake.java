@@ -179,8 +179,10 @@ final class Handshake {
     int maxConnectionCount = runtime.settings.maxConnectionCount();
     String limit =
         permissions.contains(Permission.COMMIT)
-            ? runtime.quota.admitWriter(connection.getChannel(), maxConnectionCount)
-            : runtime.quota.admitReader(connection.getChannel(), maxConnectionCount);
+            ? runtime.quota.admitWriter(
+                connection.getChannel(), hello.senderId(), maxConnectionCount)
+            : runtime.quota.admitReader(
+                connection.getChannel(), hello.senderId(), maxConnectionCount);
     return limit == null ? null : RequestError.of(ErrorCode.OVERLOADED, limit);
   }
 }

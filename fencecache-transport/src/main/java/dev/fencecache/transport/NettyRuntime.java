@@ -183,7 +183,7 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
 
     Consumer<Channel> admission =
         channel -> {
-          String limit = quota.admitClient(channel, Integer.MAX_VALUE);
+          String limit = quota.admitCaller(channel);
           if (limit == null) {
             Sockets.enableKeepalive(channel);
             initializer.accept(channel);

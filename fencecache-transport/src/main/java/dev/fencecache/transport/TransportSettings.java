@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param credential presented on outbound connections
  * @param accessPolicy applied to accepted connections
  * @param tls null for plaintext in both directions
- * @param maxConnectionCount clients beyond this count are refused; nodes do not count
+ * @param maxConnectionCount clients beyond this count are refused. A client is the connections with
+ *     one peer id, and nodes do not count
  * @param maxBufferedBytes limit on the send and receive buffers of all connections together; above
  *     it, the connections that buffer the most are closed
  */

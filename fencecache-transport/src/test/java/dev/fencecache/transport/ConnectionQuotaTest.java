@@ -205,6 +205,30 @@ class ConnectionQuotaTest extends TransportFixture {
   }
 
   @Test
+  void countsTheConnectionsOfAClientAsOneUpToFourTimesTheLimit() throws Exception {
+    startServer(settings.withLimits(2, settings.maxBufferedBytes()));
+    var sockets = new ArrayList<Socket>();
+    var admissions = new ArrayList<String>();
+    try {
+      for (String clientId : "a a a b c b a a a a".split(" ", -1)) {
+        var socket = new Socket(ANY_PORT.getAddress(), port);
+        sockets.add(socket);
+        RawFrames.writeMessage(
+            socket,
+            new HandshakeMessage.Hello(HandshakeMessage.PROTOCOL_VERSION, clientId, CREDENTIAL));
+        admissions.add(
+            RawFrames.readMessage(socket) instanceof HandshakeMessage.HelloReply ? clientId : "-");
+      }
+
+      assertThat(String.join(" ", admissions)).isEqualTo("a a a b - b a a a -");
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
   void closesClientsBeforeANodeWithALargerBuffer() throws Exception {
     startServer(settings.withLimits(100, MessageCodec.MAX_MESSAGE_BYTES));
     var node = new Peer(settings.withCredential(NODE_CREDENTIAL));

@@ -175,6 +175,14 @@ public final class FailoverProber implements ProbeSource {
     return message + refusalSuffix;
   }
 
+  /** Closes the links that have sent no probe for {@code idleNanos}, unless a call is waiting. */
+  void closeIdleLinks(long idleNanos) {
+    long nowNanos = context.getClock().readNanos();
+    if (callers.isEmpty()) {
+      closeCandidates(candidate -> nowNanos - candidate.sentAtNanos >= idleNanos);
+    }
+  }
+
   @Nullable Member getPreferredMember() {
     return preferredMember;
   }

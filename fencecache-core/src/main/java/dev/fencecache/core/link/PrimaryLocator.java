@@ -10,6 +10,7 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.Timer;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,17 +19,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds and follows the primary among the origins. Only the primary can answer a probe, so the
  * origin that answered last is taken to be it. The locator sends nothing unless it is asked to
- * probe or told of a failure, so idle locators put no load on the primary. Confined to the event
- * loop.
+ * probe or told of a failure, so idle locators put no load on the primary. The connections of a
+ * search close soon after it. Confined to the event loop.
  */
 public final class PrimaryLocator implements ProbeSource {
   private static final long MIN_SEARCH_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** Searches come in bursts, which share their connections. */
+  private static final long IDLE_LINK_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final NodeContext context;
   private final Consumer<Member> listener;
   private final FailoverProber prober;
   private Membership membership;
   private @Nullable Member confirmedPrimary;
+  private @Nullable Timer idleTimer;
   private boolean searching;
   private boolean closed;
 
@@ -120,6 +125,10 @@ public final class PrimaryLocator implements ProbeSource {
   }
 
   private void finishSearch(boolean found) {
+    if (idleTimer != null) {
+      idleTimer.cancel();
+    }
+    idleTimer = context.schedule(IDLE_LINK_NANOS, () -> prober.closeIdleLinks(IDLE_LINK_NANOS));
     context.schedule(
         MIN_SEARCH_INTERVAL_NANOS,
         () -> {
