@@ -44,8 +44,9 @@ class OwnEditsMiddleware:
             else:
                 # No cookie can follow the headers, so these must assume that the body reads.
                 scope.has_uncovered_read = True
-                bind_chunks = bind_async_chunks if response.is_async else bind_sync_chunks
-                response.streaming_content = bind_chunks(scope, response.streaming_content)
+                chunks = response.streaming_content
+                response.streaming_content = (
+                    bind_async_chunks(scope, chunks) if response.is_async else bind_sync_chunks(scope, chunks))
         cookies.write_cookies(response, scope)
         return response
 
