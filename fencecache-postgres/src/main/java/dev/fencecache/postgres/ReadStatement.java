@@ -29,6 +29,7 @@ final class ReadStatement {
   /**
    * What a statement is generated for.
    *
+   * @param lockSlotCount how many statements that lock every partition may run at once
    * @param loadsIndexes whether it first calls {@code fencecache.load_indexes}
    */
   record Target(
@@ -36,6 +37,7 @@ final class ReadStatement {
       String fingerprintId,
       boolean hasUserType,
       long partitionCount,
+      long lockSlotCount,
       boolean loadsIndexes) {
     /**
      * Returns whether to plan a statement for each key. A prepared one locks and opens every

@@ -105,9 +105,12 @@ final class RowQuery {
                  fingerprint_id::text,
                  EXISTS (SELECT FROM unnest(fingerprint) fact
                           WHERE starts_with(fact, 'the type of ')) AS has_user_type,
-                 (SELECT count(*) FROM unnest(fingerprint) fact
-                   WHERE fact ~ '^the storage of .*#[0-9]+:[0-9]+:[0-9]+$') AS partition_count
-            FROM fencecache.installation, fencecache.cached_table
+                 cardinality(partition_ids) AS partition_count,
+                 fencecache.count_lock_slots(partition_ids) AS lock_slot_count
+            FROM fencecache.installation, fencecache.cached_table,
+                 LATERAL (SELECT ARRAY(
+                   SELECT substring(fact FROM '#([0-9]+):[0-9]+:[0-9]+$')::oid FROM unnest(fingerprint) fact
+                    WHERE fact ~ '^the storage of .*#[0-9]+:[0-9]+:[0-9]+$')) partitions (partition_ids)
            WHERE key_prefix = ? AND definition_id = ?::uuid
           """,
           "lock_timeout=1s");
@@ -119,13 +122,15 @@ final class RowQuery {
   private static final Duration PARTITION_LOCK_TIMEOUT = Duration.ofMillis(2);
 
   private final CatalogCache catalogCache;
+  private final LockTableShare lockTableShare;
   private final Duration lockTimeout;
   private final Duration statementTimeout;
   private final boolean isIsolated;
   private final Map<Definition, ReadStatement> statements = new ConcurrentHashMap<>();
 
   RowQuery(CatalogCache catalogCache, Duration lockTimeout, Duration statementTimeout) {
-    this(catalogCache, lockTimeout, statementTimeout, /* isIsolated= */ false);
+    this(
+        catalogCache, new LockTableShare(), lockTimeout, statementTimeout, /* isIsolated= */ false);
   }
 
   /**
@@ -136,11 +141,13 @@ final class RowQuery {
    */
   RowQuery(
       CatalogCache catalogCache,
+      LockTableShare lockTableShare,
       Duration lockTimeout,
       Duration statementTimeout,
       boolean isIsolated) {
     this.isIsolated = isIsolated;
     this.catalogCache = catalogCache;
+    this.lockTableShare = lockTableShare;
     this.lockTimeout = lockTimeout;
     this.statementTimeout = statementTimeout;
   }
@@ -254,7 +261,12 @@ final class RowQuery {
               runPrunedStatements(
                   connection, statement.getTarget(), catalog, definition, primaryKeys, budget);
         } else {
-          results = runStatement(connection, statement, catalog, definition, primaryKeys, budget);
+          Runnable releaseSlot = lockTableShare.acquireSlot(statement.getTarget().lockSlotCount());
+          try {
+            results = runStatement(connection, statement, catalog, definition, primaryKeys, budget);
+          } finally {
+            releaseSlot.run();
+          }
         }
         if (!results.isEmpty()) {
           return results;
@@ -284,6 +296,7 @@ final class RowQuery {
               fingerprint.getString("fingerprint_id"),
               fingerprint.isTrue("has_user_type"),
               fingerprint.getLong("partition_count"),
+              fingerprint.getLong("lock_slot_count"),
               /* loadsIndexes= */ (statement != null && statement.getTarget().loadsIndexes())
                   || (failure != null && Sql.hasState(failure, UNDEFINED_NAME_STATES)));
       if (retryCount == MAX_RETRY_COUNT

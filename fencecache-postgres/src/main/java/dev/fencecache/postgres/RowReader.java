@@ -75,10 +75,14 @@ final class RowReader implements ReadDispatcher.Reader {
     refusals = new RecentRefusals(context.getClock());
     dispatcher = new ReadDispatcher(context, this);
     Duration halfTimeout = ReadLimit.TIMEOUT.dividedBy(2);
-    sharedQuery = new RowQuery(catalogCache, SHORT_LOCK_TIMEOUT, halfTimeout);
-    slowQuery = new RowQuery(catalogCache, SHORT_LOCK_TIMEOUT, ReadLimit.TIMEOUT);
+    var share = new LockTableShare();
+    sharedQuery =
+        new RowQuery(catalogCache, share, SHORT_LOCK_TIMEOUT, halfTimeout, /* isIsolated= */ false);
+    slowQuery =
+        new RowQuery(
+            catalogCache, share, SHORT_LOCK_TIMEOUT, ReadLimit.TIMEOUT, /* isIsolated= */ false);
     lockedQuery =
-        new RowQuery(catalogCache, halfTimeout, ReadLimit.TIMEOUT, /* isIsolated= */ true);
+        new RowQuery(catalogCache, share, halfTimeout, ReadLimit.TIMEOUT, /* isIsolated= */ true);
   }
 
   void readRows(

@@ -254,9 +254,12 @@ DECLARE
   key_prefixes CONSTANT text[] := ARRAY(SELECT DISTINCT key_prefix FROM unnest(writes));
   is_shared CONSTANT boolean := writes[cardinality(writes)].transaction_index > 0;
   has_permits CONSTANT boolean := EXISTS (SELECT FROM unnest(writes) WHERE permit_number <> -1);
+  slotless_prefixes CONSTANT text[] :=
+    CASE WHEN cardinality(writes) > 1 THEN fencecache.reserve_lock_slots(key_prefixes) END;
   -- A statement for one row locks only that row's partition.
   prunes_partitions CONSTANT boolean := NOT is_shared AND cardinality(writes) < large_write_count
-    AND (cardinality(writes) = 1 OR current_setting('fencecache.was_blocked', true) IS NOT DISTINCT FROM 'true');
+    AND (cardinality(writes) = 1 OR slotless_prefixes IS NOT NULL
+         OR current_setting('fencecache.was_blocked', true) IS NOT DISTINCT FROM 'true');
   exclusive_prefixes text[];
   has_only_updates boolean := false;
   exclusive_indexes integer[];
@@ -283,6 +286,13 @@ BEGIN
   IF current_setting('transaction_isolation') NOT IN ('serializable', current_setting('default_transaction_isolation'))
      AND current_setting('default_transaction_isolation') IN ('serializable', 'repeatable read') THEN
     RAISE serialization_failure USING MESSAGE = 'default_transaction_isolation has changed';
+  END IF;
+  IF is_shared AND slotless_prefixes IS NOT NULL THEN
+    RETURN QUERY
+      SELECT transaction_index, 'NOT_SHAREABLE', '{}'::bigint[], '{}'::bigint[], false,
+             CASE WHEN bool_or(key_prefix = ANY (slotless_prefixes)) THEN '' END
+        FROM unnest(writes) GROUP BY 1;
+    RETURN;
   END IF;
   PERFORM fencecache.apply_role_settings(), fencecache.load_function_indexes(key_prefixes);
   IF cardinality(writes) > 1 THEN

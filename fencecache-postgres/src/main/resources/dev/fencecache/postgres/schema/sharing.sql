@@ -19,6 +19,42 @@ BEGIN
     TABLE affected);
 END $$;
 
+-- Returns how many transactions that lock these tables and their indexes fit into half of the lock
+-- table, and at least 1.
+CREATE OR REPLACE FUNCTION fencecache.count_lock_slots(table_ids oid[]) RETURNS bigint
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN greatest(1,
+    current_setting('max_locks_per_transaction')::bigint * current_setting('max_connections')::bigint / 2
+      / greatest(1, cardinality(table_ids) + (SELECT count(*) FROM pg_index WHERE indrelid = ANY (table_ids))));
+END $$;
+
+-- Takes a slot, until the end of the transaction, for locking all partitions of the prefixes' tables.
+-- Returns the prefixes that have no free slot, or NULL.
+CREATE OR REPLACE FUNCTION fencecache.reserve_lock_slots(key_prefixes text[]) RETURNS text[]
+LANGUAGE plpgsql AS $$
+DECLARE
+  -- That of an origin's connections for commits.
+  max_slot_count CONSTANT integer := 24;
+  prefix text;
+  slot_count bigint;
+  refused_prefixes text[];
+BEGIN
+  FOR prefix, slot_count IN
+    SELECT key_prefix, fencecache.count_lock_slots(fencecache.list_affected_tables(table_id))
+      FROM fencecache.cached_table, to_regclass(format('%I.%I', schema_name, table_name)) table_id
+     WHERE key_prefix = ANY (key_prefixes) AND (SELECT relkind = 'p' FROM pg_class WHERE oid = table_id)
+  LOOP
+    CONTINUE WHEN slot_count >= max_slot_count;
+    PERFORM FROM generate_series(1, slot_count::integer) slot_number
+      WHERE pg_try_advisory_xact_lock('fencecache.request'::regclass::integer, slot_number) LIMIT 1;
+    IF NOT FOUND THEN
+      refused_prefixes := refused_prefixes || prefix;
+    END IF;
+  END LOOP;
+  RETURN refused_prefixes;
+END $$;
+
 -- Returns the parse trees of the defaults and check constraints that a write to the table can
 -- evaluate, including those of domains. It omits the column defaults of filled_columns.
 CREATE OR REPLACE FUNCTION fencecache.list_expressions(table_id oid, filled_columns name[]) RETURNS text[]
