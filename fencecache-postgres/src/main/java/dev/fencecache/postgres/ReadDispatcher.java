@@ -329,7 +329,13 @@ final class ReadDispatcher {
     void runQuery(Query query) {
       boolean waitsForLock =
           state == TableState.LOCKED || query.reads().stream().anyMatch(PendingRead::hasMetLock);
-      submitQuery(this, query, waitsForLock ? TableState.LOCKED : TableState.SLOW);
+      if (waitsForLock) {
+        submitQuery(this, query, TableState.LOCKED);
+      } else {
+        // Other timeouts are another statement, which each connection would have to plan.
+        boolean needsLongerTimeout = getKeyCostNanos() > ReadAdmission.TARGET_DELAY_NANOS;
+        submitQuery(this, query, needsLongerTimeout ? TableState.SLOW : TableState.NORMAL);
+      }
     }
 
     @Override

@@ -74,6 +74,15 @@ class ReadDispatcherTest {
   }
 
   @Test
+  void readsKeyThatExceedsSharedStatementTimeout() {
+    product.keyCost = Duration.ofMillis(1500);
+    product.startReads(1, 1);
+    runMillis(3000);
+
+    assertAllUseful(product.startReads(1, 3), 3);
+  }
+
+  @Test
   void refusesNothingAfterBriefStallOfPrimary() {
     List<Outcome> outcomes = product.startReads(5000, 3);
     runMillis(1000);
