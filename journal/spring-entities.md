@@ -20,8 +20,12 @@ An entity has its own deserializer, with three sources of knowledge:
 - **Only Hibernate's metamodel.** An application that only reads can have the entities without a persistence unit. There the starter assumes Spring Boot's names, and refuses a value in which two columns match one field.
 - **Hibernate's own loader over a synthetic `ResultSet`.** Not tried: a value has no column types, and a restriction is SQL that only the database can evaluate.
 
+## Cost
+
+Decoding an entity of six fields from eight columns takes 4.8 µs instead of 3.7 µs, because the columns are buffered. That is the best of eight loops of 100,000 values, on a loaded machine. Records are decoded as before.
+
 ## Limits
 
-- A value has no column types. A `String` field on a timestamp, array or float column gets the JSON spelling or a refusal, where JDBC has PostgreSQL's.
+- A value has no column types. A `String` field on a timestamp, array or float column gets the JSON spelling or a refusal, where JDBC has PostgreSQL's. Refusing text that looks like a time would also refuse real text. The test has this as an expected failure.
 - A float's `-0` becomes `0.0`.
 - Interceptors, registered event listeners, and callbacks or restrictions in mapping files are not detected.

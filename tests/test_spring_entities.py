@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from harness import Cluster, Database
+from harness import Cluster, Database, expect_failure
 from test_spring import Browser, run_shop
 
 # Row 2 has extreme values and a time that New York skips. Row 3 has only NULL.
@@ -77,6 +77,16 @@ def test_entity_follows_settings_of_hibernate_or_is_refused(
     with run_entity_shop(directory, database, cluster, boot_version, *options) as browser:
         assert_equal(browser, SUPPORTED_TYPES)
         assert_refused(browser, ZONE_DEPENDENT_TYPES)
+
+
+@expect_failure("a value has no column types, so a timestamp looks like text")
+def test_text_of_timestamp_equals_that_of_hibernate_or_is_refused(
+    directory: Path, database: Database, cluster: Cluster
+) -> None:
+    with run_entity_shop(directory, database, cluster, boot_version=3) as browser:
+        result = compare_entity(browser, "TimestampText", 1)
+
+    assert "refusal" in result or result["actual"] == result["expected"]
 
 
 @contextlib.contextmanager

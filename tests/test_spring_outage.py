@@ -92,7 +92,8 @@ def test_fallback_refuses_primary_whose_standby_was_promoted(
     standby.start_server()
     try:
         cluster.start_nodes(
-            "--postgres-url", database.url, "--postgres-replica-url", standby.url, "--asynchronous-standbys=accept_loss")
+            "--postgres-url", database.url, "--postgres-replica-url", standby.url,
+            "--asynchronous-standbys=accept_loss")
         with open_shop(directory, database, cluster) as browser:
             standby.run_program("pg_ctl", "promote")
             standby.run_sql("UPDATE product SET edit_count = 1")

@@ -75,6 +75,8 @@ class OverridingBase extends Priced {}
 
 @Entity @Table(name = "product") class BooleanText extends Identified<Long> { String deleted; }
 
+@Entity @Table(name = "product") class TimestampText extends Identified<Long> { String publishedAt; }
+
 @Entity @Table(name = "product") class LocalTimeOfInstant extends Identified<Long> { LocalDateTime publishedAt; }
 
 @Entity @Table(name = "product") class IgnoredAssociation extends Identified<Long> {
