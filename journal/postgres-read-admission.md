@@ -43,3 +43,20 @@ All figures are from a busy machine, with a load average of 30 to 60 on 32 cores
 | A frozen standby, 500 misses/s | 296 of 7,505 reads failed | None of 7,506 |
 | 3,000 misses/s, 10 to 30 s after a brief lock | 78% failed | None |
 | Median miss beside a slow view | 218 ms | 1 ms |
+
+Ordinary misses, at 20,000 a second, with the old and the new build running at the same time. The load average was 80 to 135.
+
+| Build | Median of three runs, ms | p99, ms | CPU of the origin; of PostgreSQL, s per 12 s |
+|---|---|---|---|
+| Old | 7.9, 19.0, 4.2 | 34, 71, 16 | 2.8, 2.0, 3.4; 5.3, 4.2, 6.3 |
+| New | 8.4, 20.5, 4.3 | 32, 63, 20 | 2.9, 2.1, 3.4; 5.4, 4.4, 6.1 |
+
+Both answered every read. A first version gave every isolated table the longer statement timeout, and its medians were 5%, 33% and 58% above the old build's.
+We suspected that each pause of the machine made the connections plan that second statement. Only keys of over 250 ms use it now.
+
+## Not solved
+
+The cost per key includes a statement's fixed cost. If that alone stays above 250 ms, a table's queries shrink to one key.
+
+A locked table, or one whose keys take over 50 ms each, refuses with `UNAVAILABLE`, so that the client does not back off from other tables. The
+client then retries until its own timeout.

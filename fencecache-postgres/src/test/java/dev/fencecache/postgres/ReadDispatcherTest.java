@@ -62,7 +62,7 @@ class ReadDispatcherTest {
       runMillis(20_000);
 
       assertThat(outcomes.stream().filter(Outcome::isUseful).count())
-          .isGreaterThan(capacityPerSecond * 20 * 8L / 10);
+          .isGreaterThan(capacityPerSecond * 20L * 8 / 10);
       assertThat(outcomes.stream().filter(outcome -> outcome.latency.isZero()).count())
           .as("immediate refusals")
           .isGreaterThan(outcomes.size() / 4);
