@@ -26,7 +26,8 @@ class CallDeadlineTest {
 
   private final FakeCluster cluster = new FakeCluster();
   private final FakeDatabase database = cluster.database;
-  private final Set<Key> lockedKeys = new HashSet<>(Set.of(Key.of("locked")));
+  private final Set<Key> lockedKeys =
+      new HashSet<>(Set.of(Key.of("locked"), Key.of("locked_part")));
   private final FenceCacheClient client =
       cluster.startClient(
           FenceCacheClient.builder()
@@ -39,7 +40,7 @@ class CallDeadlineTest {
     database.putRow("seller", "1");
     database.putTemplate("card", "{<seller>}");
     database.putTemplate("page", "[<card>]");
-    database.putTemplate("locked_page", "[<locked>]");
+    database.putTemplate("locked_page", "[<locked_part>]");
     var error = RequestError.of(ErrorCode.UNAVAILABLE, "the table is locked");
     for (FakeNode origin : cluster.listNodes(Role.PRIMARY_GROUP, Role.REPLICA)) {
       origin.refusalPolicy =
