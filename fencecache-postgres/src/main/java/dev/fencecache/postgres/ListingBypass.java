@@ -24,7 +24,8 @@ final class ListingBypass {
   private static final String BEGIN_SQL =
       wrapWrite(
           """
-          SELECT *, (SELECT extnamespace::regnamespace::text FROM pg_extension WHERE extname = 'citext') AS citext_schema
+          SELECT *, (SELECT extnamespace::regnamespace::text FROM pg_extension
+                      WHERE extname = 'citext' AND has_schema_privilege(extnamespace, 'USAGE')) AS citext_schema
             FROM fencecache.begin_bypass(?, ?::uuid, ?)""");
   private static final String END_SQL = wrapWrite("SELECT fencecache.record_view_write(?)");
 

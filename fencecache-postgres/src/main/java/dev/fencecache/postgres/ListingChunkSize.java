@@ -40,9 +40,18 @@ final class ListingChunkSize {
 
   /** A step that a statement's timeout or the executor's has ended is followed by a smaller one. */
   void recordFailure(SQLException exception) {
-    if (exception instanceof SQLTimeoutException || Sql.hasState(exception, "57014")) {
+    if (isTimeout(exception)) {
       rowCount = Math.max(1, rowCount / 8);
     }
+  }
+
+  /** Returns whether {@code exception} is the timeout of a step that cannot be smaller. */
+  boolean isIndivisibleTimeout(SQLException exception) {
+    return rowCount == 1 && isTimeout(exception);
+  }
+
+  private static boolean isTimeout(SQLException exception) {
+    return exception instanceof SQLTimeoutException || Sql.hasState(exception, "57014");
   }
 
   private long scaleRowCount(Duration target, long durationNanos) {

@@ -62,7 +62,7 @@ final class ListingStep {
   private static final String END_SQL =
       "SELECT fencecache.end_listing_step(?::fencecache.listing_step); COMMIT";
   private static final String PROBLEM_SQL =
-      Sql.wrapInTransaction("SELECT fencecache.record_listing_problem(?, ?)", SETTINGS);
+      Sql.wrapInTransaction("SELECT fencecache.record_listing_problem(?, ?, ?)", SETTINGS);
 
   private final SqlExecutor executor;
   private final String prefix;
@@ -75,9 +75,10 @@ final class ListingStep {
   }
 
   /** Stores why a listing that is behind does not catch up. */
-  static List<Row> reportProblem(Connection connection, String prefix, String problem)
+  static List<Row> reportProblem(
+      Connection connection, String prefix, String problem, boolean isIndivisible)
       throws SQLException {
-    return Sql.queryRows(connection, PROBLEM_SQL, prefix, problem);
+    return Sql.queryRows(connection, PROBLEM_SQL, prefix, problem, isIndivisible);
   }
 
   /** The executor rolls back the transaction after an exception. */

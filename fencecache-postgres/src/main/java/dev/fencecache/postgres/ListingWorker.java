@@ -164,12 +164,13 @@ final class ListingWorker {
           problem.replaceAll("\\p{Cc}", "?"));
     }
     lastProblem = problem;
+    boolean isIndivisible = chunkSize.isIndivisibleTimeout(exception);
     chunkSize.recordFailure(exception);
     // A too large change needs no delay, and is applied in chunks.
     Duration delay = Sql.hasState(exception, "54000") && !isBehind ? STEP_INTERVAL : RETRY_DELAY;
     if (isBehind) {
       executor.submitTask(
-          connection -> ListingStep.reportProblem(connection, prefix, problem),
+          connection -> ListingStep.reportProblem(connection, prefix, problem, isIndivisible),
           _ -> endStep(LogPosition.NO_HISTORY, delay),
           _ -> endStep(LogPosition.NO_HISTORY, delay));
       return;

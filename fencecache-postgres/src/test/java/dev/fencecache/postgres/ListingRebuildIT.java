@@ -41,6 +41,33 @@ class ListingRebuildIT extends ListingFixture {
   }
 
   @Test
+  void rebuildsWhenOneChangeTimesOutOnItsWayToFewRoots() throws SQLException {
+    catchUp();
+    runSql("UPDATE product SET is_active = false WHERE id = 1");
+    // This stands for a change whose joins exceed the statement's timeout at any chunk size.
+    changeOwnSchema(
+        """
+        UPDATE fencecache.listing SET state = 'catching_up';
+        CREATE FUNCTION time_out() RETURNS trigger LANGUAGE plpgsql AS $$
+        DECLARE call_stack text;
+        BEGIN
+          GET DIAGNOSTICS call_stack = PG_CONTEXT;
+          IF call_stack NOT LIKE '%discard_listing_changes%' THEN
+            RAISE query_canceled;
+          END IF;
+          RETURN NULL;
+        END $$;
+        CREATE TRIGGER time_out AFTER DELETE ON fencecache.listing_change
+        FOR EACH ROW WHEN (OLD.source_index > 0) EXECUTE FUNCTION time_out()
+        """);
+
+    TestOrigin origin = startPrimaryOrigin();
+
+    awaitListings(origin);
+    assertThat(readFresh(origin, "listing:7:1:count")).isEqualTo("4");
+  }
+
+  @Test
   void clearsSummariesInChunks() throws SQLException {
     runSql("INSERT INTO product_category SELECT 1, id FROM generate_series(100, 134) id");
     catchUp();

@@ -32,7 +32,6 @@ class ViewEvaluationIT extends ListingFixture {
       textBlock =
           """
           integer | ["product_id", "channel_id"]
-          integer | ["channel_id", "product_id"]
           integer | {"b": "channel_id", "a": "product_id"}
           text    | ["a", "b"]
           text    | ["b", "a"]
@@ -70,6 +69,44 @@ class ViewEvaluationIT extends ListingFixture {
 
     assertThatThrownBy(() -> installViews(createTierView("v", on, "")))
         .hasMessageContaining(expectedCause);
+  }
+
+  /** Earlier releases paired that array with the key in a view, but not in a listing. */
+  @Test
+  void pairsEmbedByNamesOfReorderedKeyOnlyOutsideListing() throws Exception {
+    createTiers("integer");
+    String on = "[\"channel_id\", \"product_id\"]";
+
+    assertThatThrownBy(
+            () -> installViews(createTierView("timed", on, "\"starts_at\": {\"<=\": \"now\"}")))
+        .hasMessageContaining("write it as an object");
+
+    installViews(createTierView("v", on, ""));
+    installTables();
+    TestOrigin origin = startPrimaryOrigin();
+    LogPosition start = origin.probe();
+    runSql("UPDATE tier SET price = 20 WHERE price = 19");
+    assertThat(origin.listInvalidations(start)).contains("v:2:1").doesNotContain("v:1:2");
+    assertAllEvaluators(origin, Map.of("v:2:1", "{\"tiers\":[{\"price\":20}]}"));
+  }
+
+  @Test
+  void joinsListByCitextKeyWithoutAccessToItsSchema() throws Exception {
+    runSql(
+        """
+        DROP SCHEMA IF EXISTS extensions CASCADE; CREATE SCHEMA extensions; CREATE EXTENSION citext SCHEMA extensions;
+        CREATE TABLE item (id integer PRIMARY KEY, code extensions.citext); INSERT INTO item VALUES (1, 'usd')
+        """);
+    installViews(
+        "\"v\": {\"table\": \"item\", \"list\": true, \"key\": [\"code\"], \"columns\": [\"id\"], \"page_size\": 9}");
+    registerResource(() -> runSql("DROP SCHEMA extensions CASCADE"));
+    var instances = List.of(createUnprivilegedInstance());
+    // The lock keeps the listing behind.
+    beginTransaction("SELECT FROM fencecache.listing FOR UPDATE");
+
+    TestOrigin origin = startDefaultOrigin(instances);
+
+    assertThat(readFresh(origin, "v:usd:count")).isEqualTo("1");
   }
 
   @Test

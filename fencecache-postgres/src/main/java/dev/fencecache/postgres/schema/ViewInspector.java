@@ -266,7 +266,8 @@ final class ViewInspector {
 
   /**
    * Returns the columns that an embed's {@code on} equals. An array follows the primary key, unless
-   * its names or types show that it follows another order in {@code key}.
+   * its names or types show that it follows another order in {@code key}. A listing's names do not
+   * show that, because installed listings can rely on the primary key's order.
    */
   private KeyColumns chooseEmbedParent(
       KeyColumns on, @Nullable List<String> parentColumns, KeyColumns key, boolean isListing) {
@@ -282,9 +283,9 @@ final class ViewInspector {
     boolean fitsKey = permutesPrimaryKey(key.names()) && on.types().equals(key.types());
     if (!fitsKey || key.equals(primaryKey) || on.equals(primaryKey)) {
       return primaryKey;
-    } else if (on.equals(key) || !on.types().equals(primaryKey.types())) {
+    } else if (!on.types().equals(primaryKey.types()) || (on.equals(key) && !isListing)) {
       return key;
-    } else if (isListing) {
+    } else if (isListing && !on.equals(key)) {
       return primaryKey;
     }
     throw new IllegalArgumentException(

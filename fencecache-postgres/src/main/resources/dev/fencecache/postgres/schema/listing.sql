@@ -378,16 +378,19 @@ CREATE OR REPLACE FUNCTION fencecache.suspend_listing(prefix text, cause text) R
 $$;
 
 -- Stores why a listing that is behind does not catch up. A rebuild replaces its changes if they exceed
--- its share of the limit, since they would otherwise fill the disk.
-CREATE OR REPLACE FUNCTION fencecache.record_listing_problem(prefix text, message text) RETURNS void
-LANGUAGE plpgsql AS $$
+-- its share of the limit, since they would otherwise fill the disk. It also replaces them if is_indivisible
+-- says that a step with a single change has timed out.
+CREATE OR REPLACE FUNCTION fencecache.record_listing_problem(prefix text, message text, is_indivisible boolean = false)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  is_catching_up boolean;
 BEGIN
-  PERFORM FROM fencecache.listing
+  SELECT state = 'catching_up' INTO is_catching_up FROM fencecache.listing
     WHERE key_prefix = prefix AND NOT fencecache.is_awaited(state) FOR UPDATE SKIP LOCKED;
   IF FOUND THEN
     UPDATE fencecache.listing SET problem = message WHERE key_prefix = prefix AND problem IS DISTINCT FROM message;
     IF fencecache.estimate_listing_change_bytes(prefix) * (SELECT count(*) FROM fencecache.listing)
-       > fencecache.get_max_outbox_bytes() THEN
+       > fencecache.get_max_outbox_bytes() OR (is_indivisible AND is_catching_up) THEN
       PERFORM fencecache.discard_listing_changes(prefix, 100000), fencecache.request_rebuild(prefix, 'pruning');
     END IF;
   END IF;
