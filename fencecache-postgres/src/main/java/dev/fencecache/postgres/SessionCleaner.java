@@ -33,7 +33,10 @@ final class SessionCleaner {
            WHERE wait_event IN ('SyncRep', 'ClientRead') AND backend_xid IS NOT NULL
              AND state_change < now() - ? * interval '1 ms' AND starts_with(application_name, ?)
              AND datid = fencecache.get_database_id() AND pg_get_userbyid(usesysid) = session_user
-          """);
+             AND pid = ANY (ARRAY(SELECT pid FROM pg_locks
+                                   WHERE locktype = 'advisory' AND (classid, objid, objsubid) = (%s, 2)))
+          """
+              .formatted(Sql.MARKER_LOCK_KEYS));
 
   private final SqlExecutor executor;
   private boolean isRunning;

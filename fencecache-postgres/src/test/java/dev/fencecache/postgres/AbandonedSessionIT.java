@@ -19,6 +19,7 @@ import org.postgresql.PGConnection;
 
 /** The locks of an origin or a command end although it has stopped. */
 class AbandonedSessionIT extends PostgresFixture {
+  private static final String UPDATE_SQL = "UPDATE public.product SET price = 0 WHERE id = ";
   private static final String WAITER_QUERY =
       "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
 
@@ -35,29 +36,30 @@ class AbandonedSessionIT extends PostgresFixture {
   @Test
   void endsOnlyOriginsWaitForStandby() throws Exception {
     server.changeSetting("synchronous_standby_names", "absent");
-    Connection application = openSessionAs("shop");
-    waitUntil(() -> startUpdate(application, 1));
-    assertThat(startUpdate(openSessionAs(JdbcUrl.ORIGIN_NAME), 2)).isTrue();
+    Connection command = openSessionAs("shop");
+    waitUntil(() -> startUpdate(command, Sql.wrapInTransaction(UPDATE_SQL + 1)));
+    // A pooler leaves an origin's name on the server's session for a client that sets none.
+    assertThat(startUpdate(openSessionAs(JdbcUrl.ORIGIN_NAME), "INSERT INTO product VALUES (3)"))
+        .isTrue();
+    assertThat(
+            startUpdate(openSessionAs(JdbcUrl.ORIGIN_NAME), Sql.wrapInTransaction(UPDATE_SQL + 2)))
+        .isTrue();
 
     startPrimaryOrigin();
 
     waitUntil(() -> queryLong(connection, "SELECT price FROM product WHERE id = 2") == 0);
     assertThat(queryLong(connection, WAITER_QUERY + " AND application_name = 'shop'")).isOne();
+    assertThat(queryLong(connection, WAITER_QUERY + " AND query LIKE 'INSERT%'")).isOne();
   }
 
   @Test
   void endsOnlyOriginsTransactionThatWaitsForInput() throws SQLException {
-    for (String name : List.of("shop", JdbcUrl.ORIGIN_NAME)) {
-      Connection session = openSessionAs(name);
-      Sql.runStatements(
-          session,
-          "BEGIN; UPDATE product SET price = 0 WHERE id = " + (name.equals("shop") ? 1 : 2));
-      // No timeout applies to an active statement that waits for its client.
-      session.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY product FROM STDIN");
-    }
+    startCopy("shop", Sql.beginTransaction() + ";" + UPDATE_SQL + 1);
+    startCopy(JdbcUrl.ORIGIN_NAME, Sql.beginTransaction() + ";" + UPDATE_SQL + 2);
+    startCopy(JdbcUrl.ORIGIN_NAME, "BEGIN; INSERT INTO product VALUES (3)");
     String query =
         "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND wait_event = 'ClientRead'";
-    waitUntil(() -> queryLong(connection, query) == 2);
+    waitUntil(() -> queryLong(connection, query) == 3);
 
     assertThat(SessionCleaner.interruptSessions(connection, Duration.ofHours(1))).isEmpty();
     assertThat(SessionCleaner.interruptSessions(connection, Duration.ZERO)).hasSize(1);
@@ -84,12 +86,17 @@ class AbandonedSessionIT extends PostgresFixture {
     return registerResource(url.openConnection(Duration.ZERO));
   }
 
+  /** No timeout applies to an active statement that waits for its client. */
+  private void startCopy(String applicationName, String statements) throws SQLException {
+    Connection session = openSessionAs(applicationName);
+    Sql.runStatements(session, statements);
+    session.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY public.product FROM STDIN");
+  }
+
   /** Returns once the update waits for a standby, and then true, or has ended. */
-  private boolean startUpdate(Connection session, int id) {
+  private boolean startUpdate(Connection session, String statements) {
     long waiterCount = queryLong(connection, WAITER_QUERY);
-    var update =
-        new FutureTask<>(
-            () -> Sql.runStatements(session, "UPDATE product SET price = 0 WHERE id = " + id));
+    var update = new FutureTask<>(() -> Sql.runStatements(session, statements));
     Thread.startVirtualThread(update);
     waitUntil(() -> update.isDone() || queryLong(connection, WAITER_QUERY) > waiterCount);
     return !update.isDone();

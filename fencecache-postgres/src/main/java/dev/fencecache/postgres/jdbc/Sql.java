@@ -49,6 +49,12 @@ public final class Sql {
    */
   public static final int REPLICATION_TIMEOUT_SECONDS = 10;
 
+  /**
+   * The keys of a shared advisory lock that each of our transactions holds. It shows other sessions
+   * whose transaction that is, whereas a pooler can leave our name on another client's session.
+   */
+  public static final String MARKER_LOCK_KEYS = "1638819832, 0";
+
   private Sql() {}
 
   /** Runs one or more statements in one round trip and returns their result sets. */
@@ -215,8 +221,8 @@ public final class Sql {
         Stream.concat(PLANNER_SETTINGS.stream(), Stream.of(settings))
             .map(setting -> "pg_catalog.set_config('" + setting.replace("=", "', '") + "', true)")
             .collect(Collectors.joining(", "));
-    return "BEGIN ISOLATION LEVEL %s; SELECT pg_catalog.concat(%s, %s)"
-        .formatted(isolationLevel, OWN_SETTING_CALLS, setCalls);
+    return "BEGIN ISOLATION LEVEL %s; SELECT pg_catalog.concat(%s, %s, pg_catalog.pg_try_advisory_xact_lock_shared(%s))"
+        .formatted(isolationLevel, OWN_SETTING_CALLS, setCalls, MARKER_LOCK_KEYS);
   }
 
   public static String quoteIdentifier(String name) {
