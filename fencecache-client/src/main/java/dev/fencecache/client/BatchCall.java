@@ -68,7 +68,7 @@ final class BatchCall implements DelayListener {
   }
 
   void failKeys(FenceCacheException error) {
-    future.completeCall(
+    completeCall(
         new ArrayList<>(
             Collections.nCopies(keys.size(), new KeyResult(new ReadOutcome(null, error)))));
   }
@@ -135,7 +135,7 @@ final class BatchCall implements DelayListener {
       }
       results.add(new KeyResult(root));
     }
-    future.completeCall(results);
+    completeCall(results);
   }
 
   private void expandRoots(List<ReadOutcome> roots) {
@@ -184,7 +184,14 @@ final class BatchCall implements DelayListener {
       }
       results.add(new KeyResult(outcome));
     }
-    future.completeCall(results);
+    completeCall(results);
+  }
+
+  private void completeCall(List<KeyResult> results) {
+    if (!future.completeCall(results) && !results.isEmpty()) {
+      // A history change fails every key.
+      reader.state().restoreLoss(results.get(0).getError());
+    }
   }
 
   /** Either outcome can have expired while the other was awaited. */

@@ -1,5 +1,6 @@
 package dev.fencecache.client;
 
+import dev.fencecache.client.engine.freshness.SessionState;
 import dev.fencecache.client.exception.FenceCacheException;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -45,19 +46,21 @@ class ClientFuture<T> extends CompletableFuture<T> {
     log = callLog;
   }
 
-  /** Completes the future with the engine's result. */
-  final void completeCall(T value) {
+  /** Completes the future with the engine's result, and returns false if it had ended. */
+  final boolean completeCall(T value) {
     CallLog callLog = log;
     if (callLog != null) {
       log = null;
       callLog.endCall(logIndex);
     }
-    complete(value);
+    return complete(value);
   }
 
-  /** Completes the future with the engine's error. */
-  final void failCall(FenceCacheException error) {
-    completeExceptionally(error);
+  /** Completes the future with the engine's error, which its caller may no longer wait for. */
+  final void failCall(FenceCacheException error, SessionState session) {
+    if (!completeExceptionally(error)) {
+      session.restoreLoss(error);
+    }
   }
 
   /** Returns the error of a failed future, and otherwise null. */

@@ -398,7 +398,7 @@ public sealed class Session permits FenceCacheClient {
           List.of(key),
           requirement,
           remaining -> engine.read(session.state, key, remaining, future),
-          future::failCall);
+          future::onFailure);
     } else if (mayBlock) {
       engine.readBlocking(session.state, key, requirement, future);
     } else {
@@ -434,8 +434,8 @@ public sealed class Session permits FenceCacheClient {
   }
 
   private ClientFuture<Void> startObservation(long timeoutNanos) {
-    var future = new ResultFuture<LogPosition, Void>(guard, position -> null);
     Session session = selectSession();
+    var future = session.new ResultFuture<LogPosition, Void>(guard, position -> null);
     // The probe itself can span a failover.
     engine.recordCommit(session.state);
     session.observeCommits(List.of(), timeoutNanos, future);
@@ -459,7 +459,7 @@ public sealed class Session permits FenceCacheClient {
   private ClientFuture<CommitResult> startCommit(Transaction transaction, boolean blocking) {
     Session session = selectSession();
     session.hasStartedCommit = true;
-    var future = new ResultFuture<Receipt, CommitResult>(guard, CommitResult::new);
+    var future = session.new ResultFuture<Receipt, CommitResult>(guard, CommitResult::new);
     CommitOptions options =
         blocking
             ? new CommitOptions(/* ordersKeys= */ false, null, future::isDone)
@@ -502,7 +502,7 @@ public sealed class Session permits FenceCacheClient {
     private void completeExpansion(ViewOutcome outcome) {
       ExpandedView view = outcome.view();
       if (view == null) {
-        failCall(Objects.requireNonNull(outcome.error()));
+        onFailure(Objects.requireNonNull(outcome.error()));
       } else {
         completeCall(new ReadResult(view));
       }
@@ -510,12 +510,11 @@ public sealed class Session permits FenceCacheClient {
 
     @Override
     public void onFailure(FenceCacheException error) {
-      failCall(error);
+      failCall(error, state);
     }
   }
 
-  private static final class ResultFuture<R, T> extends ClientFuture<T>
-      implements ResultCallback<R> {
+  private final class ResultFuture<R, T> extends ClientFuture<T> implements ResultCallback<R> {
     private final Function<R, T> converter;
 
     ResultFuture(EventLoopGuard guard, Function<R, T> converter) {
@@ -530,7 +529,7 @@ public sealed class Session permits FenceCacheClient {
 
     @Override
     public void onFailure(FenceCacheException error) {
-      failCall(error);
+      failCall(error, state);
     }
   }
 }

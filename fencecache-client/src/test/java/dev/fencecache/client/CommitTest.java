@@ -75,9 +75,10 @@ class CommitTest {
   void marksRepeatOfGeneratedIdUnlessEarlierCallsWereRefused() {
     Transaction transaction = Transaction.builder().delete("a").build();
     var refused = new ClientFuture<>(client.guard);
-    refused.failCall(new UnavailableException("no primary"));
+    refused.completeExceptionally(new UnavailableException("no primary"));
     var unknown = new ClientFuture<>(client.guard);
-    unknown.failCall(new CommitOutcomeUnknownException("no reply", transaction.getRequestId()));
+    unknown.completeExceptionally(
+        new CommitOutcomeUnknownException("no reply", transaction.getRequestId()));
 
     assertThat(List.of(refused, unknown, refused, refused))
         .map(call -> transaction.registerCall(call).kind() == RequestKind.OUTCOME_QUERY)

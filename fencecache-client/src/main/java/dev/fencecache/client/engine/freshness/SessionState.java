@@ -1,5 +1,7 @@
 package dev.fencecache.client.engine.freshness;
 
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * only the event loop detects a new history or marks the session's token verified.
  */
 public final class SessionState {
+  /** Stands for a history whose floors are discarded, and which no lineage contains. */
+  private static final long LOST_HISTORY = Long.MIN_VALUE;
+
   private final StampedLock lock = new StampedLock();
   private final int maxKeyCount;
 
@@ -260,6 +265,21 @@ public final class SessionState {
       return true;
     } finally {
       lock.unlockWrite(stamp);
+    }
+  }
+
+  /**
+   * Makes the next call report a loss again, if {@code error} is an acknowledged one that no caller
+   * has received. Call it on the event loop.
+   */
+  public void restoreLoss(@Nullable FenceCacheException error) {
+    if (error instanceof HistoryChangedException && error.isRetrySafe()) {
+      long stamp = lock.writeLock();
+      try {
+        historyId = LOST_HISTORY;
+      } finally {
+        lock.unlockWrite(stamp);
+      }
     }
   }
 

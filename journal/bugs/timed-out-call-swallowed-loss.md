@@ -1,0 +1,8 @@
+# A call that had timed out swallowed its session's loss
+
+- **Found by:** a slow run of the independent check's restores.
+- **How it showed:** the watchdog ended a read as the history changed. Its session then read the new history, and never got `HistoryChangedException`.
+- **Cause:** the engine later failed the same call for the loss, and `historyChangeListener(Session::acknowledgeHistoryChange)` acknowledged an error that nobody received.
+- **Fix:** if the call's future has already ended, the session returns to a history that no lineage contains, so its next call fails.
+- **Test:** `AbandonedCallTest`.
+- **Cost:** the listener then runs twice for one loss.
