@@ -249,3 +249,63 @@ floors for the others. `BatchRead` should fail every key once one has that error
 - Listings with `distinct`, ancestors or references; a redefinition under load; aggregates other than a count.
 - Nodes on separate hosts, apart from `test_patroni.py`, of whose slow tests only three ran. Zones are lost by stopping and killing processes, and no partition cuts off the Spring applications.
 - Power loss, upgrades, poolers, and the clocks of clients.
+
+## Overlapping requests, visitors and the fallback
+
+At `ea6ee852` every recorded user sent one request at a time and began with a `POST`, and no application had the fallback. So the check passed while a visitor's reads could go
+backward. A model that had written none of the packages added these cases, after their sessions had been rewritten.
+
+### Design
+
+- **Tabs.** Two or three threads share a cookie jar, and each response is held for up to 7 s before its cookies are stored. A call binds its user from then on
+  (`read_your_writes_across_tabs`, `monotonic_reads_across_tabs`). Moving the call's end instead would have weakened its host's session, and blamed the delay on the product.
+- **Visitors** send only `GET`, and start again without cookies every 12 s.
+- **Hosts rarely differ by themselves.** Without a phase for it, the earlier Django and Express packages showed 3 violations outside the fallback. `isolate_each_host` leaves one host with
+  stale caches for 1.5 s at a time. With it, and with tabs that prefer cached keys, they showed 51.
+- **The fallback has applications of its own,** because it reports no lost commits and the others must. They read through a Django view class and Spring's `getAll`.
+  `kill_cluster` kills every node, and restarts PostgreSQL meanwhile. From 5 s after the kill, an answer must reflect every earlier commit (`fallback_is_current`).
+  After a promotion their users pause until the applications have restarted with the new primary, since the fallback reads whichever server it is given.
+
+### The extended check can fail
+
+| Product | Answers | Violations |
+|---|---|---|
+| `ea6ee852`, before `isolate_each_host` existed | 116,037 | 29: 27 reads of visitors and 1 of an Express user with three tabs went backward, and Django's fallback returned 500 once |
+| `ea6ee852` | 387,677 | 238: 237 of visitors, in all five applications, and the same 500 |
+| `629ff8f7`, with packages that do not probe for a replaced token | 470,222 | 50, in all five applications, and only of users with several tabs |
+
+A read can count under two checks. Only the unit tests have violated `read_your_writes_across_tabs` and `fallback_is_current`.
+
+### Runs
+
+They shared 32 cores with other work, at a load average of 30 to 140. "With applications" means `--zones --listings --applications`.
+
+| Product | Part | Phases | Calls | Answers | Commits | Highest staleness | Violations |
+|---|---|---|---|---|---|---|---|
+| `fcf6e1c9` | Store | All 25 | 331,029 | 388,387 | 24,484 | 3.65 s | 0 |
+| `fcf6e1c9` | `promotion` | All | 17,869 | 34,633 | 542 | 0.18 s | 0 |
+| `fcf6e1c9` | `restores` | All | 49,667 | 92,023 | 3,834 | 2.61 s | 0 |
+| `fcf6e1c9` | Patroni | All | 58,409 | 107,464 | 4,642 | 0.47 s | 0 |
+| `629ff8f7` | PostgreSQL with applications, in two shards | All 31 | 483,324 | 1,280,005 | 43,396 | 4.40 s | 0 |
+| `1231717f` | PostgreSQL with applications | 10 | 211,572 | 546,786 | 18,133 | 4.35 s | 0 |
+| `1231717f` | `promotion` with applications | All | 24,260 | 69,994 | 812 | 4.32 s | 0 |
+| `1231717f` | `restores` with applications | All | 76,778 | 212,266 | 5,849 | 2.85 s | 0 |
+| `1231717f` | Patroni with applications | All | 78,122 | 202,347 | 6,311 | 0.41 s | 0 |
+| `1231717f` | Store with applications | 3 | 90,821 | 111,892 | 7,468 | 2.16 s | 0 |
+
+The three PostgreSQL records checked 251,657 answers against the user's earlier reads in any tab, 38,223 against their writes, and 2,081 of the fallback during an outage.
+At `fcf6e1c9` the 29 checks of single requests passed. `scripts/check-upgrade ea6ee852` gave:
+
+| Product | Upgrade | Answers | Violations |
+|---|---|---|---|
+| `fcf6e1c9` | Store, one node at a time | 114,073 | 0 |
+| `629ff8f7` | PostgreSQL, all at once, as the manual requires for a new schema | 123,170 | 0 |
+| `fcf6e1c9` | PostgreSQL, one node at a time | 149,850 | 965 `version_matches_value` |
+
+The last fails because `install` raises every version, which the check allows only with `--all-at-once`. With the first 6 s of the upgrade recorded as that raise, the same record has no violation.
+
+### Still not covered
+
+- Streamed responses, redirects, `writers-only`, cookie domains, and the frameworks' detection of SQL writes in a `GET`.
+- The fallback's limit on concurrent reads, a silent database, and an application that starts during an outage.
+- TLS and `browser` were not run.
