@@ -19,6 +19,11 @@ import org.slf4j.LoggerFactory;
  */
 final class LogCleaner {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogCleaner.class);
+
+  /** A restored dump has the history's id too, and must stay unchanged until its first round. */
+  private static final String IS_SAME_DATABASE =
+      "database_identity = fencecache.get_database_identity()";
+
   private static final String CHECKPOINT_SQL =
       wrapStatement(
           """
@@ -26,8 +31,10 @@ final class LogCleaner {
              SET checkpoint_position = ?, checkpoint_slot_counts = ?, checkpoint_at = now(),
                  outbox_bytes = pg_relation_size('fencecache.outbox'),
                  listing_change_bytes = pg_relation_size('fencecache.listing_change')
-           WHERE id = ? AND checkpoint_position <= ?
-          """);
+           WHERE id = ? AND checkpoint_position <= ? AND %1$s;
+          SELECT id FROM fencecache.history WHERE %1$s
+          """
+              .formatted(IS_SAME_DATABASE));
   private static final String TRUNCATE_SQL =
       wrapStatement("SELECT * FROM fencecache.truncate_log(fencecache.get_cleanup_page_size())");
   private static final String FOLD_SQL = wrapStatement("SELECT fencecache.fold_writes(?)");
@@ -98,15 +105,18 @@ final class LogCleaner {
   }
 
   /** Runs on a JDBC thread for at most about one interval. Returns whether more remains. */
-  private boolean runCleanup(Connection connection, SlotCounts checkpoint) throws SQLException {
+  boolean runCleanup(Connection connection, SlotCounts checkpoint) throws SQLException {
     long startNanos = System.nanoTime();
-    Sql.runStatements(
-        connection,
-        CHECKPOINT_SQL,
-        checkpoint.position(),
-        checkpoint.counts(),
-        checkpoint.historyId(),
-        checkpoint.position());
+    if (Sql.queryRows(
+            connection,
+            CHECKPOINT_SQL,
+            checkpoint.position(),
+            checkpoint.counts(),
+            checkpoint.historyId(),
+            checkpoint.position())
+        .isEmpty()) {
+      return false;
+    }
     Sql.runStatements(connection, PERMIT_FLOOR_SQL, settings.requestRetention().toString());
     List<Definition> definitions = catalogCache.refreshCatalog(connection).definitions();
     for (int count = 0; count < Math.min(SWEEP_COUNT, definitions.size()); count++) {

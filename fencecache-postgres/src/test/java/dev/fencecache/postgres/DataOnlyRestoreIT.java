@@ -44,6 +44,20 @@ class DataOnlyRestoreIT extends PostgresFixture {
   }
 
   @Test
+  void servesCompleteDumpOfDatabaseThatWasLoadedIntoCopyOfSchema() throws Exception {
+    dumpUsedInstallation();
+    server.runProgram("pg_dump", "--schema-only", "--clean", "--if-exists", "--file=schema.sql");
+    server.runProgram("psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", "--file=schema.sql");
+    server.runProgram("psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", FILE_OPTION);
+    runSql("SELECT fencecache.append_batch(0, 0)");
+
+    server.runProgram("pg_dump", "--clean", "--if-exists", "--file=complete.sql");
+    server.runProgram("psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", "--file=complete.sql");
+
+    assertThat(startPrimaryOrigin().readText("product:1")).contains("11");
+  }
+
+  @Test
   void upgradesFormat5WithSecondCrashMarker() throws Exception {
     installOldFormat(5);
     runSql("SELECT fencecache.append_batch(0, 0); INSERT INTO fencecache.crash_marker VALUES (2)");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.SlotCounts;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import java.io.IOException;
@@ -115,13 +116,20 @@ class RecoveryIT extends PostgresFixture {
     runShell(
         "sed '/%1$s/,$d' entries > first; sed -n '/%1$s/,$p' entries > delayed"
             .formatted(firstDelayedEntry));
+    SlotCounts checkpoint = origin.readSlotCounts();
     closeResource(origin);
     server.runSql("DROP TABLE product; DROP SCHEMA fencecache CASCADE");
     server.runProgram("pg_restore", "--dbname=postgres", "--use-list=first", "dump");
+    // An origin that ran before the restore continues its cleanup, and the dump has its history's
+    // id.
+    var instances = List.of(createInstance(PRIMARY_ID, server));
+    new LogCleaner(
+            null, new CatalogCache(), PostgresSettings.withDefaults(instances, READS_PER_SECOND))
+        .runCleanup(openSession(), checkpoint);
 
     assertThatThrownBy(() -> server.runSql("SELECT fencecache.append_batch(0, 0)"))
         .hasMessageContaining("partly restored");
-    origin = startOrigin(PRIMARY_ID, Mode.UNAVAILABLE, List.of(createInstance(PRIMARY_ID, server)));
+    origin = startOrigin(PRIMARY_ID, Mode.UNAVAILABLE, instances);
     server.runProgram("pg_restore", "--dbname=postgres", "--use-list=delayed", "dump");
 
     TestOrigin.waitUntil(origin::canProbe);

@@ -217,11 +217,15 @@ BEGIN
   ELSIF pg_sequence_last_value('fencecache.write_number') IS NULL THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE =
       'schema fencecache is partly restored; if no restore is running, run "SELECT nextval(''fencecache.write_number'')"';
-  ELSIF EXISTS (SELECT FROM pg_class WHERE oid = to_regclass('fencecache.restore_marker') AND NOT relispopulated)
-        AND EXISTS (SELECT FROM fencecache.history h, pg_trigger t
-                     WHERE tgrelid = 'fencecache.history'::regclass AND age(h.xmin) > age(t.xmin)) THEN
+  ELSIF NOT EXISTS (SELECT FROM pg_class WHERE oid = to_regclass('fencecache.restore_marker') AND NOT relispopulated) THEN
+    RETURN;
+  ELSIF EXISTS (SELECT FROM fencecache.history h, pg_trigger t
+                 WHERE tgrelid = 'fencecache.history'::regclass AND age(h.xmin) > age(t.xmin)) THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE =
       'the database is partly restored; if no restore is running, run "REFRESH MATERIALIZED VIEW fencecache.restore_marker"';
+  ELSIF (SELECT pg_has_role(relowner, 'USAGE') FROM pg_class WHERE oid = to_regclass('fencecache.restore_marker')) THEN
+    -- A dump of this database would otherwise have no refresh, and its restore would never count as complete.
+    REFRESH MATERIALIZED VIEW fencecache.restore_marker;
   END IF;
 END $$;
 
