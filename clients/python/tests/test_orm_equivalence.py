@@ -13,11 +13,12 @@ from zoneinfo import ZoneInfo
 
 import pytest
 from django.db import transaction
-from django.db.models import F, Prefetch
+from django.db.models import Count, F, Prefetch
 from django.db.models.expressions import RawSQL
 from django.test.utils import override_settings
 from proxy import reserve_closed_port
-from shop.generated_views import FILTERED, KEYED, ORDERED, TIME, ItemsByLabel, ListedShelf, ShelfByEmail, ShelfPage
+from shop.generated_views import (
+    FILTERED, KEYED, ORDERED, TIME, ItemsByLabel, ListedShelf, ShelfByEmail, ShelfPage, ShelfWithScores)
 from shop.models import Item, Seller, Shelf
 
 from fencecache.django import open_scope
@@ -124,6 +125,20 @@ def test_queries_that_derive_from_an_embed(shelves: list[Shelf]) -> None:
     expected = describe_items(Shelf.objects.prefetch_related(prefetch).get(pk=shelves[0].pk))
     shelf = ShelfPage.get(pk=shelves[0].pk)
     assert describe_items(shelf) == describe_items(pickle.loads(pickle.dumps(shelf))) == expected
+
+
+@pytest.mark.parametrize("view, where", [(ShelfWithScores, {}), (ShelfPage, {"score__gt": 0})])
+def test_aggregates_embed_like_its_related_manager(shelves: list[Shelf], view: Any, where: dict[str, Any]) -> None:
+    def describe_items(items: Any) -> list[Any]:
+        return [
+            *(dict(items.values_list(name).annotate(Count("pk"))) for name in ["flag", "score"]),
+            *(sorted(map(repr, items.values_list(name).distinct())) for name in ["flag", "score"]),
+            items.filter(percent__gt=75).count(),
+            {item.pk: item.shelf.name for item in items.select_related("shelf").distinct()},
+            {item.pk: item.row_count for item in items.annotate(row_count=Count("shelf__items"))},
+        ]
+
+    assert describe_items(view.get(pk=shelves[0].pk).items) == describe_items(shelves[0].items.filter(**where))
 
 
 def test_refuses_argument_that_no_key_expresses() -> None:

@@ -65,3 +65,8 @@ class ListedShelf(View):
 class ShelfPage(View):
     model = Shelf
     embed = [Embed("items", where={"score__gt": 0}, order_by=["-score"])]
+
+
+class ShelfWithScores(View):
+    model = Shelf
+    embed = [Embed("items", fields=["score"])]

@@ -112,6 +112,11 @@ class ItemQuerySet(models.QuerySet):
         return self.filter(flag=True)
 
 
+class ItemManager(models.Manager):
+    def get_queryset(self) -> Any:
+        return ItemQuerySet(self.model, using=self._db).alias(percent=models.F("score") * 25)
+
+
 class Item(models.Model):
     """A column of each type that a key, `where` or `order_by` can have."""
 
@@ -131,7 +136,7 @@ class Item(models.Model):
     uuid = models.UUIDField(null=True, db_index=True)
     document = models.JSONField(null=True, decoder=DecimalDecoder)
 
-    objects = ItemQuerySet.as_manager()
+    objects = ItemManager()
 
 
 class Note(models.Model):

@@ -1,14 +1,15 @@
 """The rows of one model in a view: their definition, their decoding and the equivalent ORM query."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
 from django.core.exceptions import ImproperlyConfigured
-from django.db.models import F, Prefetch, Q
+from django.db.models import Prefetch, Q, QuerySet
 
 from .columns import create_converter
 from .key_columns import KeyColumn
+from .ordering import create_ordering
 from .paths import PathResolver, get_field, quote_table, split_lookup
 from .tenancy import check_manager, check_router, list_compared_fields
 
@@ -70,9 +71,8 @@ class Selection:
             *(source["table"] for source in [self.definition, *paths.joins.values()]),
             *(name for part in parts for name in part.table_names),
         ]
-        self._query = self.create_query({})
         self._named_fields = {column.model_field for column in self.key_columns}.union(
-            *map(list_compared_fields, self._query.query.where.leaves()))
+            *map(list_compared_fields, self.create_query({}).query.where.leaves()))
 
     def check_orm_context(self) -> None:
         """Raises if the routers or default managers now select other rows than this selection has."""
@@ -105,8 +105,18 @@ class Selection:
             target = row[name_reference(foreign_key)]
             foreign_key.set_cached_value(instance, target and view.get_selection().decode_instance(target))
         for embed in self._embeds:
-            embed.attach_rows(instance, row[embed.accessor_name])
+            embed.attach_instances(instance, list(map(embed.decode_instance, row[embed.accessor_name])))
         return instance
+
+    def load_instances(self, query: Iterable[Any]) -> list[Any]:
+        """Returns the instances of a result of `create_query`, with embeds like those of `decode_instance`."""
+        instances = list(query)
+        for instance in instances:
+            for foreign_key, view in self._references:
+                view.get_selection().load_instances(filter(None, [foreign_key.get_cached_value(instance, None)]))
+            for embed in self._embeds:
+                embed.attach_instances(instance, embed.load_instances(getattr(instance, embed.accessor_name).all()))
+        return instances
 
     def create_query(self, key_filters: Mapping[str, Any]) -> Any:
         """Returns the ORM's query for the same rows, order and relations."""
@@ -114,15 +124,11 @@ class Selection:
         paths = [*self.key, *(split_lookup(lookup)[0] for lookup in self._filters), *self._ordering]
         joined = {path.removeprefix("-").rpartition("__")[0] for path in paths} - {""}
         conditions = Q(*((f"{path}__isnull", False) for path in joined), *self._filters.items(), *key_filters.items())
-        # Unlike a string, F orders by a foreign key's column, and not by the related model's ordering.
-        ordering = [F(path[1:]).desc() if path.startswith("-") else F(path) for path in self._ordering]
         prefetches = [
             *(Prefetch(key.name, view.get_selection().create_query({})) for key, view in self._references),
             *(Prefetch(embed.accessor_name, embed.create_query({})) for embed in self._embeds),
         ]
-        # It has the methods of the default manager's queries, but not their filters.
-        query = type(self.model._default_manager.all())(self.model, using=self._alias)
-        query = query.filter(conditions).order_by(*ordering, F("pk"))
+        query = QuerySet(self.model, using=self._alias).filter(conditions).order_by(*create_ordering(self._ordering))
         return query.only(*(each.name for each in self._fields)).prefetch_related(*prefetches)
 
 
@@ -137,19 +143,25 @@ class EmbeddedSelection(Selection):
         self.accessor_name = embed.relation
         self._foreign_key = relation.field
         super().__init__(relation.related_model, embed, connection, [relation.field.name], is_list=True)
+        self._declared_ordering = [] if embed.order_by is None else create_ordering(self._ordering)
         if "join" in self.definition:
             raise ImproperlyConfigured(f"embed={embed.relation!r} can filter and sort only by its own fields")
 
     def describe_embed(self) -> dict[str, Any]:
         return {("on" if name == "key" else name): value for name, value in self.definition.items()}
 
-    def attach_rows(self, parent: Any, rows: list[dict[str, Any]]) -> None:
-        """Stores the rows as prefetch_related does, for which Django has no public call."""
-        instances = [self.decode_instance(row) for row in rows]
+    def attach_instances(self, parent: Any, instances: list[Any]) -> None:
+        """Stores `instances` as prefetch_related does, for which Django has no public call."""
         for instance in instances:
             self._foreign_key.set_cached_value(instance, parent)
-        # A query that is derived from this one, as by first() or filter(), keeps its conditions and order.
-        query = getattr(parent, self.accessor_name)._apply_rel_filters(self._query.all())
+        manager = getattr(parent, self.accessor_name)
+        manager._remove_prefetched_objects()
+        # A query that is derived from this one, as by first() or filter(), keeps the declared conditions and order.
+        query = manager.get_queryset()
+        if self._filters:
+            query = query.filter(**self._filters)
+        if self._declared_ordering:
+            query = query.order_by(*self._declared_ordering)
         query._result_cache = instances
         query._prefetch_done = True
         parent.__dict__.setdefault("_prefetched_objects_cache", {})[self.accessor_name] = query

@@ -126,7 +126,7 @@ class View(BaseView):
             {f"{path}__in": [key[index].value for key in keys] for index, path in enumerate(cls.key)})
         found = {
             cls._parse_key({column.path: getattr(row, column.model_field.attname) for column in selection.key_columns}):
-            row for row in query
+            row for row in selection.load_instances(query)
         }
         return [found[key] for key in keys if key in found]
 
@@ -151,7 +151,7 @@ class ListView(BaseView):
         if key is None:
             return []
         if get_settings().url is None:
-            return list(cls._query_rows(key)[:cls.limit])
+            return cls.get_selection().load_instances(cls._query_rows(key)[:cls.limit])
         return [cls.get_selection().decode_instance(row) for row in cls._read_values([key])[0]]
 
     @classmethod
@@ -189,7 +189,8 @@ class PagedView(BaseView):
             return Page([], 0)
         if get_settings().url is None:
             query = cls._query_rows(key)
-            return Page(list(query[(page - 1) * cls.page_size:page * cls.page_size]), query.count())
+            items = cls.get_selection().load_instances(query[(page - 1) * cls.page_size:page * cls.page_size])
+            return Page(items, query.count())
         value = cls._read_values([key], page)[0]
         return Page([cls.get_selection().decode_instance(row) for row in value["items"]], value["total_count"])
 
