@@ -15,7 +15,7 @@ from shop.cache_views import CategoryListing, ProductBySlug, ProductPage, Seller
 from shop.models import Image, Product
 
 from fencecache.django import open_scope
-from fencecache.django.tenancy import find_primary_alias
+from fencecache.django.tenancy import can_change_search_path, find_primary_alias
 
 
 @pytest.fixture(name="product", autouse=True)
@@ -34,10 +34,10 @@ def create_tenant_schema() -> Iterator[Any]:
     vars(connections["default"]).pop("fencecache_verified_views", None)
 
 
-def filter_default_manager(model: Any, **conditions: Any) -> Any:
+def filter_default_manager(model: Any, alias: str | None = None, **conditions: Any) -> Any:
     class FilteringManager(Manager):
         def get_queryset(self) -> Any:
-            return super().get_queryset().filter(**conditions)
+            return super().get_queryset().using(alias).filter(**conditions)
 
     manager = FilteringManager()
     manager.model = model
@@ -57,6 +57,16 @@ def test_refuses_filter_that_a_manager_adds_later(product: Product) -> None:
         ProductPage.get(pk=product.pk)
 
 
+def test_refuses_manager_of_other_database_but_not_of_mirror(product: Product) -> None:
+    databases = {"replica": {"TEST": {"MIRROR": "default"}}, "other": {"TEST": {"MIRROR": None}}}
+    with mock.patch.dict(connections.settings, databases):
+        for alias in "default", "replica":
+            with filter_default_manager(Product, alias):
+                assert ProductBySlug.get(slug=product.slug) == product
+        with filter_default_manager(Product, "other"), pytest.raises(ImproperlyConfigured, match="database='other'"):
+            ProductBySlug.get(slug=product.slug)
+
+
 def test_refuses_model_of_other_database_but_not_of_replica(product: Product) -> None:
     def route_to(read_alias: str, write_alias: str) -> Any:
         router = mock.Mock(**{"db_for_read.return_value": read_alias, "db_for_write.return_value": write_alias})
@@ -71,6 +81,8 @@ def test_refuses_model_of_other_database_but_not_of_replica(product: Product) ->
 @pytest.mark.parametrize("statement", [
     "SET search_path = tenant, public",
     "select set_config('search_path', 'tenant, public', false)",
+    "SET statement_timeout = 0; SET search_path TO tenant, public",
+    "/* tenant */ SET search_path TO tenant, public",
     sql.SQL("SET search_path TO {}, public").format(sql.Identifier("tenant")),
 ])
 def test_refuses_only_tables_that_search_path_replaces(product: Product, cursor: Any, statement: Any) -> None:
@@ -87,6 +99,38 @@ def test_refuses_only_tables_that_search_path_replaces(product: Product, cursor:
     with CaptureQueriesContext(connection) as queries:
         assert ProductBySlug.get(slug=product.slug) == product
     assert list(queries) == []
+
+
+def test_refuses_search_path_in_parameter(product: Product, cursor: Any) -> None:
+    cursor.execute("SELECT set_config(%s, %s, false)", ["search_path", "tenant, public"])
+    with pytest.raises(ImproperlyConfigured, match="shop_seller"):
+        ProductPage.get(pk=product.pk)
+
+
+@pytest.mark.parametrize("statement", [
+    "SET LOCAL ROLE tenant", "SET LOCAL SESSION AUTHORIZATION tenant", "SELECT set_config('role', 'tenant', true)"])
+def test_refuses_only_tables_that_schema_of_role_replaces(product: Product, cursor: Any, statement: str) -> None:
+    with transaction.atomic():
+        cursor.execute("CREATE ROLE tenant SUPERUSER")
+        cursor.execute(statement)
+        with pytest.raises(ImproperlyConfigured, match="shop_seller"):
+            ProductPage.get(pk=product.pk)
+        transaction.set_rollback(True)
+
+
+def test_needs_no_grant_for_role_without_own_tables(product: Product, cursor: Any) -> None:
+    with transaction.atomic():
+        # Unlike Django's cursor, this one does not make the view read inside the transaction.
+        connection.connection.execute("CREATE ROLE visitor")
+        cursor.execute("SET LOCAL ROLE visitor")
+        assert ProductBySlug.get(slug=product.slug) == product
+        transaction.set_rollback(True)
+
+
+@pytest.mark.parametrize("statement", [
+    'UPDATE "shop_user" SET "role" = 1', "SELECT set_config('audit.user', %s, true)", "SET lock_timeout = 0"])
+def test_ignores_unrelated_statement(statement: str) -> None:
+    assert not can_change_search_path(statement.lower())
 
 
 def test_refuses_search_path_that_a_backend_sets_for_each_cursor(product: Product, cursor: Any) -> None:

@@ -77,7 +77,7 @@ class Selection:
     def check_orm_context(self) -> None:
         """Raises if the routers or default managers now select other rows than this selection has."""
         check_router(self.model, self._alias)
-        check_manager(self.model, self._named_fields)
+        check_manager(self.model, self._alias, self._named_fields)
         for _, view in self._references:
             check_router(view.model, self._alias)
         for embed in self._embeds:

@@ -9,7 +9,7 @@ from functools import cache
 from typing import Any
 
 from django.core.exceptions import ImproperlyConfigured
-from django.db import router
+from django.db import connections, router
 from django.db.backends.base.base import BaseDatabaseWrapper
 from django.db.backends.signals import connection_created
 from django.db.models import Expression, Manager
@@ -17,9 +17,19 @@ from django.db.models.expressions import Col
 
 from .scope import has_transaction
 
-SEARCH_PATH_CHANGE = re.compile(
-    r"""\s*(SET\s+((SESSION|LOCAL)\s+)?("?search_path|SCHEMA)|SELECT\s+(pg_catalog\.)?set_config\(\s*'search_path)""",
-    re.IGNORECASE)
+# These search lower-case text, and start with a literal for speed. The role decides "$user" in the path.
+SEARCH_PATH_CHANGES = [
+    re.compile("search_path"),
+    # Any call, unless a literal names another setting.
+    re.compile(r"set_config(?!\s*\(\s*'(?!role'|session_authorization')[\w.]+'\s*,)"),
+    # In the ORM's UPDATE, a quoted table precedes SET.
+    re.compile(r"""set(?<!" set)\s+((session|local)\s+)?"?(role|schema|session(\s+|_)authorization)\b"""),
+]
+# Unlike LIST_OTHER_TABLES, this needs no grant.
+LIST_AMBIGUOUS_TABLES = """
+    SELECT name FROM unnest(%s::text[]) name WHERE 1 <> (
+      SELECT count(*) FROM pg_class selected JOIN pg_class other USING (relname)
+       WHERE selected.oid = to_regclass(name))"""
 LIST_OTHER_TABLES = """
     WITH RECURSIVE used (prefix) AS (
       SELECT %s::text COLLATE "C"
@@ -43,12 +53,17 @@ def find_primary_alias(model: Any, read_alias: str) -> str:
     return str(router.db_for_write(model))
 
 
-def check_manager(model: Any, named_fields: set[Any]) -> None:
-    """Requires each field by which the default manager filters now to be one of `named_fields`."""
+def check_manager(model: Any, alias: str, named_fields: set[Any]) -> None:
+    """Requires that the default manager now reads the database `alias`, and filters only by `named_fields`."""
     manager = model._default_manager
-    if type(manager).get_queryset is Manager.get_queryset:
+    if type(manager).get_queryset is Manager.get_queryset and manager._db is None:
         return
-    for condition in manager.get_queryset().query.where.leaves():
+    query = manager.get_queryset()
+    if query._db not in (None, alias) and connections.settings[query._db]["TEST"]["MIRROR"] != alias:
+        raise ImproperlyConfigured(
+            f"the default manager of model={model._meta.label} uses database={query._db!r}, but views read "
+            f'FENCECACHE["DATABASE"]={alias!r}; for a replica, set its TEST["MIRROR"] to {alias!r}')
+    for condition in query.query.where.leaves():
         fields = list_compared_fields(condition)
         if not fields or not fields <= named_fields:
             raise ImproperlyConfigured(
@@ -73,7 +88,11 @@ def check_search_path(connection: Any, view_name: str, table_names: list[str]) -
     if type(connection)._cursor is not BaseDatabaseWrapper._cursor:
         verified_names = set()
     if verified_names is not None and view_name not in verified_names:
-        require_installed_tables(connection, view_name, table_names)
+        with connection.cursor() as cursor:
+            cursor.execute(LIST_AMBIGUOUS_TABLES, [table_names])
+            ambiguous_names = [name for name, in cursor.fetchall()]
+        if ambiguous_names:
+            require_installed_tables(connection, view_name, ambiguous_names)
         # The end of a transaction can restore another path.
         if not has_transaction(connection):
             verified_names.add(view_name)
@@ -87,9 +106,13 @@ def require_installed_tables(connection: Any, view_name: str, table_names: list[
                 f"view={view_name} is not installed on the tables={other_names} that the current search_path selects")
 
 
+def can_change_search_path(lower_case_sql: str) -> bool:
+    return any(pattern.search(lower_case_sql) for pattern in SEARCH_PATH_CHANGES)
+
+
 def observe_search_path(execute: Callable[..., Any], sql: Any, parameters: Any, is_many: bool, context: Any) -> Any:
     text = sql.as_string(context["cursor"].cursor) if hasattr(sql, "as_string") else sql
-    if isinstance(text, str) and SEARCH_PATH_CHANGE.match(text):
+    if isinstance(text, str) and can_change_search_path(text.lower()):
         context["connection"].fencecache_verified_views = set()
     return execute(sql, parameters, is_many, context)
 
