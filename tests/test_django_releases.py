@@ -178,6 +178,33 @@ def test_deployments_of_two_schemas_keep_their_own_views(
         assert release.evaluate_expression("ProductPage.get(pk=1).number") == str(number)
 
 
+def test_prune_keeps_views_of_deployments_that_share_a_schema(directory: Path, database: Database) -> None:
+    def install_release(name: str, search_path: str | None, views: str) -> Release:
+        release = Release(directory / name, database, views)
+        if search_path is None:
+            release.create_products(database)
+        else:
+            (release.directory / "settings.py").write_text(
+                SETTINGS + f'DATABASES["default"]["OPTIONS"] = {{"options": "-c search_path={search_path}"}}')
+        release.run_action("install")
+        return release
+
+    def list_prefixes() -> set[str]:
+        return {prefix for prefix, in database.run_sql("SELECT key_prefix FROM fencecache.value_query")}
+
+    production = install_release("production", None, VIEWS + '    name = "product_page"')
+    install_release("other", "other,public", VIEWS)
+    other_prefixes = list_prefixes()
+    install_release("old", "staging,public", VIEWS)
+    [old_prefix] = list_prefixes() - other_prefixes
+    staging = install_release("new", "staging,public", VIEWS + '    fields = ["number"]')
+    expected = list_prefixes() - {old_prefix}
+
+    for release in staging, production:
+        release.run_action("prune")
+        assert list_prefixes() == expected
+
+
 def test_installs_with_role_and_server_of_django_connection(directory: Path, database: Database) -> None:
     release = Release(directory / "release", database, VIEWS)
     database.run_sql('CREATE ROLE "shop owner" SUPERUSER')

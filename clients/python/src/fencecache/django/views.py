@@ -27,6 +27,20 @@ DIGEST_LENGTH = 12
 declared_views: dict[str, type["BaseView"]] = {}
 
 
+def compute_digest(value: Any) -> str:
+    return hashlib.sha256(json.dumps(value, sort_keys=True).encode()).hexdigest()[:DIGEST_LENGTH]
+
+
+def get_deployment_suffix() -> str:
+    """Returns the text after the digest in installed names, which identifies a configured search_path."""
+    search_paths = get_configured_search_paths(connections[get_settings().database])
+    return f"-{compute_digest(search_paths)}" if search_paths else ""
+
+
+def parse_deployment_suffix(installed_name: str) -> str:
+    return installed_name.partition("@")[2][DIGEST_LENGTH:]
+
+
 class BaseView:
     model: ClassVar[Any]
     name: ClassVar[str]
@@ -61,9 +75,7 @@ class BaseView:
     @cache
     def get_installed_name(cls) -> str:
         """Returns NAME@DIGEST, which denotes only this definition and those of the views that it references."""
-        search_paths = get_configured_search_paths(connections[get_settings().database])
-        digest = hashlib.sha256(json.dumps([cls.describe_view(), search_paths], sort_keys=True).encode()).hexdigest()
-        return f"{cls.name}@{digest[:DIGEST_LENGTH]}"
+        return f"{cls.name}@{compute_digest(cls.describe_view())}{get_deployment_suffix()}"
 
     @classmethod
     def _parse_key(cls, arguments: Mapping[str, Any]) -> Key | None:

@@ -16,7 +16,7 @@ from django.db import connections
 
 from ...conf import get_settings
 from ...tenancy import require_installed_tables
-from ...views import declared_views, describe_views
+from ...views import declared_views, describe_views, get_deployment_suffix, parse_deployment_suffix
 
 # Options that libpq and the JDBC driver spell alike.
 SHARED_OPTIONS = ["options", "sslmode", "sslrootcert", "sslcert", "sslkey"]
@@ -53,10 +53,15 @@ class Command(BaseCommand):  # type: ignore[misc]
             return
         installed_names = list_installed_views()
         other_names = sorted(installed_names - views.keys())
-        outdated_names = [name for name in other_names if name.partition("@")[0] in declared_views]
+        declared_names = [name for name in other_names if name.partition("@")[0] in declared_views]
+        outdated_names = [name for name in declared_names if parse_deployment_suffix(name) == get_deployment_suffix()]
         for name in other_names:
             if name in outdated_names:
                 self.stderr.write(f"view={name} is another release's; `prune` uninstalls it")
+            elif name in declared_names:
+                self.stderr.write(
+                    f"view={name} can belong to a deployment with another search_path; "
+                    f"if none reads it, `prune --view {name}` uninstalls it")
             elif "@" in name:
                 self.stderr.write(f"view={name} has no class in this project; `prune --view {name}` uninstalls it")
         if missing_names := sorted(views.keys() - installed_names):
