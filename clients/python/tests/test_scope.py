@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from contextvars import copy_context
 from typing import Any
 from unittest import mock
@@ -105,6 +106,25 @@ def test_observes_write_on_another_thread(note_id: str) -> None:
             read_text(note_id)
             run_in_thread(update_note, note_id, text)
             assert read_text(note_id) == text
+
+
+@pytest.mark.parametrize("write", [
+    update_note, lambda note_id, text: get_client().put(f"shop_note:{note_id}", f'{{"text": "{text}"}}'),
+], ids=["sql", "commit"])
+def test_observes_write_in_scope_of_another_thread(note_id: str, write: Callable[[str, str], None]) -> None:
+    for text in TEXTS:
+        with open_scope() as scope:
+            read_text(note_id)
+            run_in_thread(open_scope()(write), note_id, text)
+            assert (read_text(note_id), scope.has_written) == (text, True)
+
+
+def test_ignores_write_of_earlier_scope(note_id: str) -> None:
+    with open_scope(), ExitStack() as stack, ThreadPoolExecutor(1) as executor:
+        later_scope = executor.submit(stack.enter_context, open_scope()).result()
+        update_note(note_id, "second")
+        executor.submit(stack.close).result()
+    assert not later_scope.has_written
 
 
 def test_shows_write_on_another_thread(note_id: str) -> None:

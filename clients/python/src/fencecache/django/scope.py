@@ -44,6 +44,9 @@ class RequestSession(Session):
         except InvalidTokenError:
             self.discard_token()
             return super()._run_call(commands, is_commit)
+        finally:
+            if is_commit:
+                self.scope.report_write_to_parents()
 
 
 class UnscopedClient(Client):
@@ -79,6 +82,8 @@ class Scope:
         self.has_fallen_back = False
         # Whether the user has seen an answer that the session's token may not cover.
         self.has_uncovered_read = False
+        # The scopes that were active when `open_scope` created this one. Any of them can have started it.
+        self.possible_parents: list[Scope] = []
         self.session: RequestSession | None = None
         self.on_history_change: Callable[[], None] = lambda: None
         self._token = token
@@ -89,6 +94,14 @@ class Scope:
 
     def record_write(self) -> None:
         """Makes later reads reflect a write that Django's connection has not shown, such as another service's."""
+        self._record_own_write()
+        self.report_write_to_parents()
+
+    def report_write_to_parents(self) -> None:
+        for scope in self.possible_parents:
+            scope._record_own_write()
+
+    def _record_own_write(self) -> None:
         connection = connections[get_settings().database]
         with self._lock:
             self.has_written = True
@@ -191,10 +204,20 @@ def is_in_transaction() -> bool:
 @contextmanager
 def open_scope() -> Iterator[Scope]:
     """Makes the reads inside it reflect the writes inside it. Inside a request or another scope, it yields that."""
-    # A new scope may be reading for a request or another scope.
-    scope = current_scope.get() or Scope(needs_probe=bool(active_scopes) or thread_state.is_serving_request)
-    with scope.activate():
-        yield scope
+    scope = current_scope.get()
+    if scope is not None:
+        with scope.activate():
+            yield scope
+        return
+    # A new scope may be reading or writing for a request or another scope.
+    scope = Scope(needs_probe=bool(active_scopes) or thread_state.is_serving_request)
+    scope.possible_parents = list_affected_scopes()
+    try:
+        with scope.activate():
+            yield scope
+    finally:
+        # Otherwise overlapping jobs would keep each other in memory.
+        scope.possible_parents = []
 
 
 def get_client() -> Client:
