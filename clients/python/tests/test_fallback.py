@@ -13,6 +13,7 @@ from uuid import uuid4
 import psycopg
 import pytest
 from django.db import connection, transaction
+from django.test import Client as Browser
 from django.test.utils import CaptureQueriesContext, override_settings
 from proxy import reserve_closed_port
 from shop.cache_views import ProductPage
@@ -57,8 +58,9 @@ def rename_product(session: Any, product: Product) -> None:
 def test_limits_fallback_across_processes(product: Product, other_session: Any) -> None:
     with use_fallback(), psycopg.connect("host=127.0.0.1 user=postgres") as third_session:
         other_session.execute(TAKE_READER_LOCK)
-        assert [ProductPage.get(pk=product.pk).title for _ in range(3)] == ["old"] * 3
+        assert [Browser().get(f"/{product.pk}").content for _ in range(3)] == [b"old"] * 3
         third_session.execute(TAKE_READER_LOCK)
+        assert Browser().get(f"/{product.pk}").status_code == 503
         with pytest.raises(UnavailableError, match="max_reader_count=2"):
             ProductPage.get(pk=product.pk)
 
@@ -132,6 +134,18 @@ def test_discards_late_answer(product: Product, has_written: bool) -> None:
             product.save()
         with pytest.raises(UnavailableError, match="timeout_s=3"):
             ProductPage.get(pk=product.pk)
+
+
+def test_returns_to_cache_inside_a_scope(product: Product) -> None:
+    with (
+        use_fallback(), open_scope(), mock.patch.object(reading, "time") as clock,
+        mock.patch.object(reading, "get_client", wraps=reading.get_client) as get_client,
+    ):
+        attempt_counts = []
+        for clock.monotonic.return_value in 100, 104, 105, 106:
+            assert ProductPage.get(pk=product.pk).title == "old"
+            attempt_counts.append(get_client.call_count)
+    assert attempt_counts == [1, 1, 2, 2]
 
 
 def test_probes_after_fallback_outside_a_scope(product: Product) -> None:

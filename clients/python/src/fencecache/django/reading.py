@@ -1,5 +1,6 @@
 """Chooses between the cache and the primary for each read of a view."""
 
+import time
 from typing import Any
 
 from ..client import parse_json
@@ -7,6 +8,9 @@ from ..errors import UnavailableError
 from .conf import get_settings
 from .database import Values, needs_transaction_read, read_fallback, read_in_transaction
 from .scope import current_scope, get_client, record_database_read
+
+# After the cache has failed, waiting for it in each read would delay the request.
+CACHE_RETRY_DELAY_S = 5
 
 
 def read_json(keys: list[str], table_names: list[str]) -> list[Any]:
@@ -20,17 +24,16 @@ def read_values(keys: list[str], table_names: list[str]) -> Values:
         values = read_in_transaction(keys)
         record_database_read()
         return values
-    # After a fallback, waiting for the cache again would delay the request.
-    if scope is None or not scope.has_fallen_back:
+    if scope is None or time.monotonic() >= scope.falls_back_until_s:
         try:
             found = get_client().get_many(keys)
             return [found.get(key) for key in keys]
         except UnavailableError:
             if get_settings().max_fallback_reads == 0:
                 raise
+            if scope is not None:
+                scope.falls_back_until_s = time.monotonic() + CACHE_RETRY_DELAY_S
     try:
         return read_fallback(keys)
     finally:
         record_database_read()
-        if scope is not None:
-            scope.has_fallen_back = True

@@ -79,7 +79,8 @@ class Scope:
         """If `is_writing`, each read probes, because the scope can write undetected at any time."""
         self.has_written = is_writing
         self._is_writing = is_writing
-        self.has_fallen_back = False
+        # Until this time of time.monotonic(), views use the fallback without trying the cache.
+        self.falls_back_until_s = 0.0
         # Whether the user has seen an answer that the session's token may not cover.
         self.has_uncovered_read = False
         # The scopes that were active when `open_scope` created this one. Any of them can have started it.
