@@ -1,3 +1,4 @@
+import re
 from collections.abc import Callable
 from unittest import mock
 from uuid import uuid4
@@ -7,8 +8,9 @@ from django.conf import settings
 from django.core.checks import run_checks
 from django.core.exceptions import ImproperlyConfigured
 from django.db import connection
-from django.http import HttpRequest, HttpResponse
+from django.http import HttpRequest, HttpResponse, StreamingHttpResponse
 from django.test import Client as Browser
+from django.test import RequestFactory
 from django.test.utils import CaptureQueriesContext, override_settings
 from proxy import reserve_closed_port
 from shop.models import Product
@@ -45,6 +47,13 @@ def test_sets_no_cookie_before_first_write_with_writers_only(path: str) -> None:
         assert "fencecache_session" in browser.get(path).cookies
 
 
+@pytest.mark.parametrize("method, status, has_body", [
+    ("GET", 200, True), ("HEAD", 200, False), ("GET", 204, False), ("GET", 304, False)])
+def test_sets_cookies_only_for_stream_with_body(method: str, status: int, has_body: bool) -> None:
+    response = OwnEditsMiddleware(lambda _: StreamingHttpResponse(status=status))(RequestFactory().generic(method, "/"))
+    assert (bool(response.cookies), response.has_header("Cache-Control")) == (has_body, has_body)
+
+
 def test_refuses_unknown_cookie_mode(path: str) -> None:
     with override_settings(FENCECACHE=settings.FENCECACHE | {"COOKIE_MODE": "writers"}):
         with pytest.raises(ImproperlyConfigured, match="COOKIE_MODE"):
@@ -77,7 +86,8 @@ def test_shows_own_edit_from_the_cache(path: str, method: str) -> None:
         with CaptureQueriesContext(connection) as queries:
             assert browser.get(path).content.decode() == str(index)
         assert list(queries) == []
-    assert {"fencecache_commit", "fencecache_session", "fencecache_writing"} < set(browser.cookies)
+    names = {re.sub("_[0-9a-f]{12}$", "_MARKER", name) for name in browser.cookies}
+    assert names == {"fencecache_commit", "fencecache_session", "fencecache_writing", "fencecache_MARKER"}
 
 
 def test_shows_edit_inside_its_request_and_transaction(path: str) -> None:

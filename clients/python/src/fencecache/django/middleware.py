@@ -16,6 +16,7 @@ from .recent_requests import RecentRequests
 from .scope import Scope, thread_state
 
 SAFE_METHODS = {"GET", "HEAD", "OPTIONS", "TRACE"}
+STATUS_CODES_WITHOUT_BODY = {204, 304}
 MIDDLEWARE_NAMES = {"fencecache.django.OwnEditsMiddleware", "fencecache.django.middleware.OwnEditsMiddleware"}
 
 
@@ -43,7 +44,8 @@ class OwnEditsMiddleware:
                 response = create_refusal(retry_after_s=1)
             else:
                 # No cookie can follow the headers, so these must assume that the body reads.
-                scope.has_uncovered_read = True
+                if request.method != "HEAD" and response.status_code not in STATUS_CODES_WITHOUT_BODY:
+                    scope.has_uncovered_read = True
                 chunks = response.streaming_content
                 response.streaming_content = (
                     bind_async_chunks(scope, chunks) if response.is_async else bind_sync_chunks(scope, chunks))
