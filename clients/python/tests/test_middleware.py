@@ -13,6 +13,7 @@ from django.test import Client as Browser
 from django.test import RequestFactory
 from django.test.utils import CaptureQueriesContext, override_settings
 from proxy import reserve_closed_port
+from shop.cache_views import ProductPage
 from shop.models import Product
 
 from fencecache import Client, HistoryChangedError, Session
@@ -69,6 +70,21 @@ def test_refuses_read_in_earlier_middleware(path: str) -> None:
     with override_settings(MIDDLEWARE=["django.middleware.common.CommonMiddleware", own_middleware, reader]):
         assert "fencecache.W100" not in [message.id for message in run_checks()]
         assert Browser().get(path).content == b"first"
+
+
+def test_shows_own_edit_while_response_closes(path: str) -> None:
+    titles = []
+    close_response = HttpResponse.close
+
+    def read_and_close(response: HttpResponse) -> None:
+        titles.append(ProductPage.get(pk=path[1:]).title)
+        close_response(response)
+
+    with mock.patch.object(HttpResponse, "close", read_and_close):
+        for index in range(10):
+            Browser().get(f"{path}/rename/{index}")
+    assert titles == [str(index) for index in range(10)]
+    assert not isinstance(get_client(), Session)
 
 
 def test_deletes_token_of_host_after_change_of_domain(path: str) -> None:

@@ -50,6 +50,8 @@ class OwnEditsMiddleware:
                 response.streaming_content = (
                     bind_async_chunks(scope, chunks) if response.is_async else bind_sync_chunks(scope, chunks))
         cookies.write_cookies(response, scope)
+        if thread_state.is_serving_request:
+            thread_state.request_scope = scope
         return response
 
     def process_exception(self, request: HttpRequest, error: Exception) -> HttpResponse | None:
@@ -68,6 +70,7 @@ def create_refusal(retry_after_s: int) -> HttpResponse:
 def record_request_signal(signal: Any, **_: Any) -> None:
     """Also under ASGI, Django sends both signals on the thread that runs the request's synchronous code."""
     thread_state.is_serving_request = signal is request_started
+    thread_state.request_scope = None
 
 
 def check_middleware_position(**_: Any) -> list[checks.CheckMessage]:
@@ -77,8 +80,8 @@ def check_middleware_position(**_: Any) -> list[checks.CheckMessage]:
     if not earlier_names:
         return []
     return [checks.Warning(
-        f"MIDDLEWARE lists {earlier_names} before OwnEditsMiddleware. A read of the cache there raises "
-        "ImproperlyConfigured, and a write there is not part of the user's session.",
+        f"MIDDLEWARE lists {earlier_names} before OwnEditsMiddleware. Their reads and writes are not part of the "
+        "user's session, and a read before the view raises ImproperlyConfigured.",
         hint="Move OwnEditsMiddleware to the start of MIDDLEWARE.", id="fencecache.W100")]
 
 

@@ -7,7 +7,7 @@ from ..client import parse_json
 from ..errors import UnavailableError
 from .conf import get_settings
 from .database import Values, needs_transaction_read, read_fallback, read_in_transaction
-from .scope import current_scope, get_client, record_database_read
+from .scope import get_client, get_current_scope, record_database_read
 
 # After the cache has failed, waiting for it in each read would delay the request.
 CACHE_RETRY_DELAY_S = 5
@@ -19,7 +19,7 @@ def read_json(keys: list[str], table_names: list[str]) -> list[Any]:
 
 
 def read_values(keys: list[str], table_names: list[str]) -> Values:
-    scope = current_scope.get()
+    scope = get_current_scope()
     if scope is not None and scope.has_uncommitted_write() and needs_transaction_read(table_names):
         values = read_in_transaction(keys)
         record_database_read()

@@ -157,6 +157,8 @@ class Scope:
 class ThreadState(threading.local):
     # Whether the thread is between Django's signals for the start and the end of a request.
     is_serving_request = False
+    # That request's scope once the middleware has returned, as while the response is closed.
+    request_scope: Scope | None = None
 
 
 current_scope: ContextVar[Scope | None] = ContextVar("fencecache_scope", default=None)
@@ -164,18 +166,22 @@ active_scopes: dict[int, Scope] = {}
 thread_state = ThreadState()
 
 
+def get_current_scope() -> Scope | None:
+    return current_scope.get() or thread_state.request_scope
+
+
 def list_affected_scopes() -> list[Scope]:
     """Returns the scopes for which the caller may be reading or writing."""
-    scope = current_scope.get()
+    scope = get_current_scope()
     if scope is not None:
         return [scope]
     return [] if thread_state.is_serving_request else list(active_scopes.copy().values())
 
 
 def check_middleware_order() -> None:
-    if thread_state.is_serving_request and current_scope.get() is None:
+    if thread_state.is_serving_request and get_current_scope() is None:
         raise ImproperlyConfigured(
-            "a request reads the cache outside OwnEditsMiddleware, and would miss its user's edits; "
+            "a request reads the cache before OwnEditsMiddleware, and would miss its user's edits; "
             'move "fencecache.django.OwnEditsMiddleware" to the start of MIDDLEWARE')
 
 
@@ -187,7 +193,7 @@ def record_statement(connection: Any) -> None:
 
 def record_database_read() -> None:
     """Keeps later reads of the cache from returning an older value than the database has just returned."""
-    if current_scope.get() is None:
+    if get_current_scope() is None:
         UnscopedClient.probes_until_s = time.monotonic() + RECENT_COMMIT_AGE_S
     for scope in list_affected_scopes():
         scope.record_uncovered_read()
@@ -205,7 +211,7 @@ def is_in_transaction() -> bool:
 @contextmanager
 def open_scope() -> Iterator[Scope]:
     """Makes the reads inside it reflect the writes inside it. Inside a request or another scope, it yields that."""
-    scope = current_scope.get()
+    scope = get_current_scope()
     if scope is not None:
         with scope.activate():
             yield scope
@@ -223,7 +229,7 @@ def open_scope() -> Iterator[Scope]:
 
 def get_client() -> Client:
     """Returns the current user's session, or outside a scope the process's client."""
-    scope = current_scope.get()
+    scope = get_current_scope()
     if scope is not None:
         return scope.get_session()
     shared = get_shared_client()
