@@ -141,6 +141,10 @@ def test_aggregates_embed_like_its_related_manager(shelves: list[Shelf], view: A
     assert describe_items(view.get(pk=shelves[0].pk).items) == describe_items(shelves[0].items.filter(**where))
 
 
+def test_matches_no_row_for_argument_that_field_cannot_parse() -> None:
+    assert [KEYED[0].get(shelf=argument) for argument in ["x", object()]] == [[], []]
+
+
 def test_refuses_argument_that_no_key_expresses() -> None:
     by_shelf, by_label = KEYED[0], KEYED[4]
     for argument, message in (None, "shelf=None"), (Shelf(), "is None"), (Seller(pk=1), "shop.Seller"):

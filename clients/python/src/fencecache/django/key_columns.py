@@ -47,10 +47,8 @@ class KeyColumn:
         try:
             value = self._value_field.to_python(argument)
         except ValidationError:
-            # Text such as "x" for an integer, as from a URL.
-            if isinstance(argument, str):
-                return None
-            raise
+            # Such as "x" from a URL, or an AnonymousUser, for an integer.
+            return None
         constant = localize_constant(self._value_field.get_db_prep_value(value, connections[self._alias]))
         text = format_part(constant)
         if "\0" in text or (isinstance(constant, int) and int(constant) not in BIGINT_RANGE):
