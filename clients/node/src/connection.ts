@@ -43,7 +43,8 @@ export class Connection {
     if (this.#isClosed) {
       throw new errors.UnavailableError("the client is closed");
     }
-    const socket = this.#sockets.acquireSocket(selectGroup(commands));
+    const group = selectGroup(commands);
+    const socket = this.#sockets.acquireSocket(group);
     try {
       const pipeline = socket.redis.pipeline();
       for (const [name, ...operands] of commands) {
@@ -53,7 +54,7 @@ export class Connection {
       socket.hasFailed ||= results.some(([error]) => error && !isReplyError(error));
       return results.map(([error, reply]) => (error ? translateError(error, socket.redis) : (reply as Reply)));
     } finally {
-      this.#sockets.releaseSocket(socket);
+      this.#sockets.releaseSocket(socket, group);
     }
   }
 
@@ -95,8 +96,12 @@ function selectGroup(commands: Command[]): CommandGroup {
   const keys = commands.flatMap(listKeys);
   const slowCommand = commands.find(([name]) => SLOW_COMMANDS.has(name));
   return slowCommand === undefined
-    ? { name: joinKeyPrefixes(keys), maxSocketCount: 1 }
-    : { name: `${slowCommand[0]} ${joinKeyPrefixes(keys)}`, maxSocketCount: MAX_SLOW_SOCKET_COUNT };
+    ? { name: joinKeyPrefixes(keys), waitsForPrimary: false, maxSocketCount: 1 }
+    : {
+        name: `${slowCommand[0]} ${joinKeyPrefixes(keys)}`,
+        waitsForPrimary: true,
+        maxSocketCount: MAX_SLOW_SOCKET_COUNT,
+      };
 }
 
 function listKeys([name, ...operands]: Command): string[] {

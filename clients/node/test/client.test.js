@@ -32,18 +32,21 @@ test("sends concurrent reads together, and fails only the invalid one", async ()
   await cache.put("note:batched", encodeNote("batched"));
   const requests = [];
   const client = connectClient(await startProxy((request) => requests.push(request) < 0));
-  for (const reader of [client, client.openSession()]) {
-    await reader.get("note:batched");
+  // A client sends each prefix on its own socket, so that a locked table delays no other.
+  for (const [reader, expectedRequestCount] of [[client, 2], [client.openSession(), 1]]) {
+    await Promise.allSettled([reader.get("note:batched"), reader.get("unknown:1")]);
     requests.length = 0;
     const results = await Promise.allSettled([
       reader.getJson("note:batched"),
       reader.get(`note:${"x".repeat(2000)}`),
       reader.getMany(["note:absent", "note:absent"]),
+      reader.get("unknown:1"),
     ]);
-    assert.equal(requests.length, 1);
+    assert.equal(requests.length, expectedRequestCount);
     assert.equal(results[0].value.text, "batched");
     assert.ok(results[1].reason instanceof RejectedError);
     assert.deepEqual(results[2].value, [null, null]);
+    assert.ok(results[3].reason instanceof RejectedError);
   }
 });
 
