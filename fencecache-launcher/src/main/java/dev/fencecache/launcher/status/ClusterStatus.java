@@ -88,6 +88,11 @@ public record ClusterStatus(
         node -> isStoreFull(current.get(node.id())));
     addWarning(
         warnings,
+        "No disk space for a snapshot, so the log grows; delete rows or add disk space",
+        nodes,
+        node -> isSnapshotBlocked(current.get(node.id())));
+    addWarning(
+        warnings,
         "Waiting to rejoin the primary group",
         nodes,
         node -> node.state().equals(NodeSummary.SERVING) && isRejoining(current.get(node.id())));
@@ -116,6 +121,10 @@ public record ClusterStatus(
     return status != null
         && status.getMetric("store_row_limit_bytes") > 0
         && status.getMetric("store_row_bytes") >= status.getMetric("store_row_limit_bytes");
+  }
+
+  private static boolean isSnapshotBlocked(@Nullable NodeStatus status) {
+    return status != null && status.getMetric("raft_snapshot_blocked") > 0;
   }
 
   private static boolean isRejoining(@Nullable NodeStatus status) {

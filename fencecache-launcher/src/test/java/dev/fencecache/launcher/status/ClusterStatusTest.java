@@ -94,6 +94,17 @@ class ClusterStatusTest {
   }
 
   @Test
+  void warnsOfMemberWithoutSpaceForSnapshot() {
+    Map<String, NodeStatus> statuses =
+        Map.of("primary-1", createStatus(1, 1000, Map.of("raft_snapshot_blocked", 1.0)));
+
+    ClusterStatus status = ClusterStatus.of(MEMBERS, statuses, statuses, KeyStatistics.EMPTY);
+
+    assertThat(status.warnings())
+        .anyMatch(warning -> warning.matches("No disk space for a snapshot.*: primary-1"));
+  }
+
+  @Test
   void warnsOfServingNodeThatMemberCannotReach() {
     Map<String, NodeStatus> statuses =
         Map.of(

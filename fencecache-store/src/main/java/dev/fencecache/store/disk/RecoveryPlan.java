@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,21 @@ public final class RecoveryPlan {
   /** Returns the index of the last entry that {@link #loadState} replays, if any. */
   public OptionalLong findLastReplayedIndex() {
     return committedSegments.stream().mapToLong(VerifiedSegment::endIndex).max();
+  }
+
+  /** Returns the last entry of the log or else of the snapshot, if any. Thread-safe. */
+  public @Nullable TermIndex readLastEntry() throws IOException {
+    if (segments.isEmpty()) {
+      return snapshot == null ? null : TermIndex.valueOf(snapshot.term(), snapshot.index());
+    }
+    VerifiedSegment segment = segments.getLast();
+    var segmentReader = new SegmentReader();
+    segmentReader.openSegment(segment.path(), segment.byteCount());
+    if (!segmentReader.advanceEntry()) {
+      throw new DamagedDataException(segment.path(), "it changed after its verification");
+    }
+    // All entries of a segment have one term.
+    return TermIndex.valueOf(segmentReader.parseEntry().getTerm(), segment.endIndex());
   }
 
   public long getReplayedBytes() {

@@ -1,6 +1,7 @@
 package dev.fencecache.store.disk;
 
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +25,7 @@ import org.apache.ratis.util.FileUtils;
  * lock
  * snapshot.partial            a snapshot being written
  * snapshot.retired            a snapshot being deleted
+ * data.retired/               a log and a snapshot being deleted
  * raft/GROUP_ID/starts        the recorded starts of the members
  * raft/GROUP_ID/current/      log segments, term and vote
  * raft/GROUP_ID/sm/           the latest snapshot
@@ -109,10 +112,34 @@ public final class StoreDirectory implements Closeable {
             getLogDirectory(), snapshot == null ? -1 : snapshot.index(), freeBytes));
   }
 
-  /** Removes the snapshot files that a crash left behind. */
-  public void deleteTemporaryFiles() throws IOException {
+  /** Returns the total length of the log, the snapshot and the files being received. */
+  public long sumDataBytes() {
+    return sumFileBytes(groupDirectory.toFile());
+  }
+
+  /** Returns the length of the snapshot being received. */
+  public long sumReceivedBytes() {
+    return sumFileBytes(getTransferDirectory().toFile());
+  }
+
+  /** Deletes the log and the snapshot. After a crash, the member has all of them or none. */
+  public void deleteData() throws IOException {
+    Files.move(groupDirectory, getRetiredDataPath(), StandardCopyOption.ATOMIC_MOVE);
+    syncPath(getRaftDirectory());
+    syncPath(root);
+    FileUtils.deleteFully(getRetiredDataPath());
+  }
+
+  /** Removes the temporary files outside the directory of Ratis. */
+  public void deleteCompactionFiles() throws IOException {
     Files.deleteIfExists(getPartialSnapshotPath());
     Files.deleteIfExists(getRetiredSnapshotPath());
+    FileUtils.deleteFully(getRetiredDataPath());
+  }
+
+  /** Removes the files that a crash left behind. */
+  public void deleteTemporaryFiles() throws IOException {
+    deleteCompactionFiles();
     deleteReceivedFiles();
     for (Path path : listFiles(groupDirectory)) {
       // Ratis moves the previous snapshot to this name while it installs a received one.
@@ -255,6 +282,18 @@ public final class StoreDirectory implements Closeable {
 
   Path getLogDirectory() {
     return groupDirectory.resolve("current");
+  }
+
+  /** Unlike {@code Files.walk}, this tolerates files that are deleted meanwhile. */
+  private static long sumFileBytes(File file) {
+    File[] children = file.listFiles();
+    return children == null
+        ? file.length()
+        : Arrays.stream(children).mapToLong(StoreDirectory::sumFileBytes).sum();
+  }
+
+  private Path getRetiredDataPath() {
+    return root.resolve("data.retired");
   }
 
   private Path getSnapshotDirectory() {

@@ -85,6 +85,13 @@ final class DirectoryGuard {
     }
   }
 
+  /** Returns whether the directory is the one on which both other members last saw this one. */
+  boolean isDirectoryCurrent() throws IOException {
+    StartReport first = fetchAdmittedReport(peers.channels().getFirst());
+    StartReport second = fetchAdmittedReport(peers.channels().getLast());
+    return getReport().compareWithPeers(first, second) == Decision.KEEP;
+  }
+
   /** Admits the directory without a new start, after the member has claimed its stop record. */
   synchronized void resumePreviousStart() throws IOException {
     report = new StartReport(nodeId, getReport().startRecord(), true);

@@ -19,6 +19,7 @@ final class DiskBudget {
   private final long logReserveBytes;
   private volatile long dataBytes;
   private volatile boolean caughtUp;
+  private volatile boolean snapshotBlocked;
   private volatile long spareBytes = RaftMessage.UNKNOWN_SPARE_BYTES;
 
   // The running compaction will free at least this much, because its snapshot replaces older files.
@@ -35,6 +36,29 @@ final class DiskBudget {
   /** Returns the space for values. It is 0 if only deletes fit, and negative if no commit does. */
   long getSpareBytes() {
     return spareBytes;
+  }
+
+  /** Returns whether a snapshot has failed for lack of space, and would still fail. */
+  boolean isSnapshotBlocked() {
+    return snapshotBlocked;
+  }
+
+  /** Returns the approximate size of the next snapshot, or 0 until an entry has been applied. */
+  long getDataBytes() {
+    return dataBytes;
+  }
+
+  /**
+   * Returns whether a snapshot of {@code snapshotBytes} does not fit now, but would fit if the
+   * member's files of {@code ownBytes} were replaced with another such snapshot.
+   *
+   * @param receivedBytes the part of {@code ownBytes} that a running transfer frees by itself
+   */
+  boolean isRefillRequired(long snapshotBytes, long ownBytes, long receivedBytes) {
+    long freeBytes = freeBytesSupplier.getAsLong();
+    long requiredBytes = Math.max(HEADROOM_BYTES, computeRequiredBytes(0, snapshotBytes));
+    return freeBytes + receivedBytes < requiredBytes
+        && freeBytes + ownBytes - computeFileBytes(snapshotBytes) >= requiredBytes + HEADROOM_BYTES;
   }
 
   /** Sets the approximate size of the next snapshot. */
@@ -61,7 +85,8 @@ final class DiskBudget {
     reclaimableBytes = writtenBytes;
     long freeBytes = freeBytesSupplier.getAsLong();
     long requiredBytes = computeRequiredBytes(writtenBytes, snapshotBytes);
-    if (freeBytes < requiredBytes) {
+    snapshotBlocked = freeBytes < requiredBytes;
+    if (snapshotBlocked) {
       throw new IOException(
           "free_bytes=" + freeBytes + " is below required_bytes=" + requiredBytes);
     }
@@ -80,8 +105,10 @@ final class DiskBudget {
     long freeBytes = freeBytesSupplier.getAsLong();
     long usableBytes = freeBytes - HEADROOM_BYTES;
     boolean isSizeComplete = caughtUp;
-    snapshotHasFitted |=
-        isSizeComplete && freeBytes >= computeRequiredBytes(reclaimableBytes, dataBytes);
+    if (freeBytes >= computeRequiredBytes(reclaimableBytes, dataBytes)) {
+      snapshotHasFitted |= isSizeComplete;
+      snapshotBlocked = false;
+    }
     if (usableBytes < 0) {
       spareBytes = usableBytes;
     } else if (isSizeComplete && !snapshotHasFitted) {
@@ -93,11 +120,15 @@ final class DiskBudget {
       spareBytes =
           Math.clamp(usableBytes - deleteReserveBytes, 0, GroupMember.OVERWRITE_RESERVE_BYTES);
     } else {
-      // The file adds a header to each record.
-      long fileBytes = dataBytes * 33 / 32;
+      long fileBytes = computeFileBytes(dataBytes);
       spareBytes =
           Math.clamp(usableBytes + reclaimableBytes - fileBytes - logReserveBytes, 0, usableBytes);
     }
+  }
+
+  /** The file adds a header to each record. */
+  private static long computeFileBytes(long snapshotBytes) {
+    return snapshotBytes * 33 / 32;
   }
 
   private long computeRequiredBytes(long writtenBytes, long snapshotBytes) {

@@ -63,6 +63,7 @@ final class MemberRun implements Closeable {
   private final PeerRestartTracker restartTracker = new PeerRestartTracker();
   private final DelayMonitor delayMonitor = new DelayMonitor();
   private final DirectoryGuard directoryGuard;
+  private final SpaceReclaimer spaceReclaimer;
   private final StopRecords stopRecords;
   private final StateVerifier verifier;
   private final AppendForwarder forwarder;
@@ -84,6 +85,7 @@ final class MemberRun implements Closeable {
     directoryGuard =
         new DirectoryGuard(
             context.getNodeId(), services.memberIds, peers, directory, this::handlePeerStart);
+    spaceReclaimer = new SpaceReclaimer(services, directoryGuard);
     stopRecords = new StopRecords(peers, directory);
     verifier = new StateVerifier(context, peers, member, () -> tasks.startTask(this::rewriteFiles));
     forwarder = new AppendForwarder(context, peers);
@@ -264,12 +266,24 @@ final class MemberRun implements Closeable {
     LOG.warn("Moved the data to {}; refilling from the leader", directory.moveDamagedData());
   }
 
+  private void deleteData() throws IOException {
+    directoryGuard.clearStartRecord();
+    directory.deleteData();
+    LOG.warn("Deleted the files, which left no space for a snapshot; refilling from the leader");
+    context.getMetrics().getCounter("raft_disk_refills_total").increment();
+  }
+
   /** Loads the state on another thread while the other members answer and Ratis indexes the log. */
   private RatisMember startRatis() throws IOException, InterruptedException {
     RecoveryPlan plan = ShiftedStateRecovery.planRecovery(directory, member::setLoadingBytes);
     var state = new FutureTask<>(() -> plan.loadState(member::setLoadingBytes));
     tasks.startTask(state::run);
     stopRecordClaimed = stopRecords.tryClaimRecord();
+    if (!stopRecordClaimed && spaceReclaimer.shouldDeleteData(plan)) {
+      state.cancel(true);
+      deleteData();
+      return startRatis();
+    }
     if (!stopRecordClaimed && !directoryGuard.tryAdmitDirectory()) {
       state.cancel(true);
       discardData();
@@ -330,6 +344,7 @@ final class MemberRun implements Closeable {
     tasks.startTask(() -> forwarder.serveRequests(ratis.getLog(), directory));
     tasks.startTask(() -> services.commitLog.submitEntries(ratis, rpc::notifyAppenders));
     tasks.startTask(() -> verifier.verifyState(ratis));
+    tasks.startTask(() -> spaceReclaimer.monitorSpace(ratis, failoverAgent));
     tasks.startTask(() -> failoverAgent.resignOnDiskStalls(ratis));
     tasks.startTask(() -> failoverAgent.resignOnDelays(ratis, delayMonitor));
     tasks.startTask(

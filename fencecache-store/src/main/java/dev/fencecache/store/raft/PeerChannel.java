@@ -55,7 +55,7 @@ final class PeerChannel {
   private long silentHeartbeatCount;
   private volatile boolean reachable;
   private @Nullable String lastRejectedId;
-  private long spareDiskBytes = RaftMessage.UNKNOWN_SPARE_BYTES;
+  private volatile long spareDiskBytes = RaftMessage.UNKNOWN_SPARE_BYTES;
   private final AtomicLong unansweredHeartbeatCount = new AtomicLong();
 
   // The last process that has answered a heartbeat at the peer's published address.

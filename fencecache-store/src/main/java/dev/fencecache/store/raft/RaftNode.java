@@ -97,6 +97,10 @@ public final class RaftNode implements AutoCloseable {
             pacer,
             stallLog);
     services.peers().registerGauges(context.getMetrics());
+    context
+        .getMetrics()
+        .registerGauge(
+            "raft_snapshot_blocked", () -> services.diskBudget().isSnapshotBlocked() ? 1 : 0);
     getMember()
         .setSpareDiskSupplier(
             () -> services.peers().computeSpareDiskBytes(services.diskBudget().getSpareBytes()));
@@ -178,6 +182,9 @@ public final class RaftNode implements AutoCloseable {
         LOG.warn(
             "Moved the data to {}; refilling from the leader",
             services.directory().moveDivergedData());
+      } else if (failure instanceof RefillRequiredException) {
+        LOG.warn("Restarting the member, because {}", failure.getMessage());
+        closeFailedRun();
       } else if (failure instanceof Error
           || failure instanceof AmbiguousStateException
           || nowNanos - restartAllowedAtNanos < 0) {
