@@ -26,6 +26,8 @@ public record BackupFile(Path path) {
   public void writeBlocks(BlockSource source) throws IOException, InterruptedException {
     Path parent = path.toAbsolutePath().resolveSibling("").toRealPath();
     Path temporaryPath = Files.createTempFile(parent, ".backup-", ".partial");
+    // A signal ends the process without the finally block.
+    temporaryPath.toFile().deleteOnExit();
     try (var writer = new FrameWriter(temporaryPath, IoMode.BUFFERED)) {
       writer.writeBlock(FORMAT_NAME);
       writer.writeBlock(
