@@ -83,6 +83,7 @@ final class FollowerAppender extends LogAppenderBase {
       StoreDirectory directory,
       Duration callTimeout,
       CatchUpPacer pacer,
+      RefillTracker refillTracker,
       StallLog stallLog,
       Metrics metrics,
       Consumer<IOException> damageHandler) {}
@@ -92,7 +93,8 @@ final class FollowerAppender extends LogAppenderBase {
       Route route,
       CompletableFuture<byte[]> reply,
       long nextIndex,
-      long acknowledgedIndexAtSend) {}
+      long acknowledgedIndexAtSend,
+      long commitIndexAtSend) {}
 
   private final long term;
   private final PeerChannel channel;
@@ -104,6 +106,7 @@ final class FollowerAppender extends LogAppenderBase {
   private final Duration callTimeout;
   private final TransferTimeout transferTimeout = new TransferTimeout();
   private final CatchUpPacer pacer;
+  private final RefillTracker refillTracker;
   private final StallLog stallLog;
   private final Metrics metrics;
   private final StoreDirectory directory;
@@ -137,6 +140,7 @@ final class FollowerAppender extends LogAppenderBase {
     this.announceAtNanos = clock.readNanos();
     this.callTimeout = services.callTimeout;
     this.pacer = services.pacer;
+    this.refillTracker = services.refillTracker;
     this.stallLog = services.stallLog;
     this.metrics = services.metrics;
     this.directory = services.directory;
@@ -155,11 +159,20 @@ final class FollowerAppender extends LogAppenderBase {
 
   @Override
   public void run() throws InterruptedException, InterruptedIOException {
+    try {
+      replicateLog();
+    } finally {
+      refillTracker.endRefill(channel.getPeerId());
+    }
+  }
+
+  private void replicateLog() throws InterruptedException, InterruptedIOException {
     while (isRunning()) {
       try {
         if (!calls.isEmpty() && calls.getFirst().reply.isDone()) {
           handleReply(calls.removeFirst());
         } else if (!channel.isReachable()) {
+          refillTracker.endRefill(channel.getPeerId());
           abandonCalls();
           Thread.sleep(RETRY_DELAY);
         } else {
@@ -349,7 +362,14 @@ final class FollowerAppender extends LogAppenderBase {
     if (request.getSerializedSize() >= LARGE_REQUEST_BYTES) {
       announceAtNanos = clock.readNanos() + ANNOUNCEMENT_DELAY.toNanos();
     }
-    calls.addLast(new Call(request, route, reply, startIndex + entries.size(), acknowledgedIndex));
+    calls.addLast(
+        new Call(
+            request,
+            route,
+            reply,
+            startIndex + entries.size(),
+            acknowledgedIndex,
+            getRaftLog().getLastCommittedIndex()));
     stallLog.recordStage(StallLog.Stage.SENT, startIndex + entries.size() - 1);
     var _ = reply.whenComplete((payload, error) -> sendSignal());
   }
@@ -371,6 +391,11 @@ final class FollowerAppender extends LogAppenderBase {
         announcedCommitIndex = call.request.getLeaderCommit();
         if (call.request.getEntriesCount() > 0) {
           recordMatch(call.nextIndex - 1);
+        }
+        if (call.nextIndex > call.commitIndexAtSend) {
+          refillTracker.endRefill(channel.getPeerId());
+        } else if (call.request.getEntriesCount() > 0) {
+          refillTracker.recordAppend(channel.getPeerId());
         }
       }
       case INCONSISTENCY -> handleInconsistency(call, reply);
@@ -433,6 +458,7 @@ final class FollowerAppender extends LogAppenderBase {
             case SUCCESS -> chunk.getDone();
             default -> throw handleRejection(reply.getTerm(), reply.getResult());
           };
+      refillTracker.recordChunk(channel.getPeerId());
     }
     recordMatch(lastEntry.getIndex());
   }

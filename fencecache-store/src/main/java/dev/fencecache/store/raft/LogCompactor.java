@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Bounds the disk: once the log has grown by about the size of the data, it writes a snapshot in
  * the background and then purges the log through it. It does so earlier if the disk is nearly full,
- * or if the index of the log would outgrow its share of the heap.
+ * or if the index of the log would outgrow its share of the heap. A compaction that only the disk
+ * requires waits for the refill of a follower.
  */
 final class LogCompactor {
   private static final Logger LOG = LoggerFactory.getLogger(LogCompactor.class);
@@ -42,6 +43,7 @@ final class LogCompactor {
   private static final long MIN_OBSOLETE_BYTES = 4 * 1024 * 1024;
   private static final long LOW_SPARE_DISK_BYTES = 256 * 1024 * 1024;
   private static final Duration THROTTLE_INTERVAL = Duration.ofMillis(2);
+  private static final Duration REFILL_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration PURGE_TIMEOUT = Duration.ofSeconds(5);
 
   // Freeing gigabytes at once stalls every sync on the file system.
@@ -64,6 +66,7 @@ final class LogCompactor {
   private final RaftSettings settings;
   private final StoreDirectory directory;
   private final DiskBudget diskBudget;
+  private final RefillTracker refillTracker;
   private final SnapshotStorage storage;
   private final BackgroundTasks tasks;
   private final Counter failedSnapshotCount;
@@ -80,6 +83,8 @@ final class LogCompactor {
   private @Nullable Snapshot openSnapshot;
   private @Nullable TermIndex lastEntry;
   private boolean compacting;
+  private boolean waitingForRefill;
+  private boolean compactionOverdue;
   private long nextSnapshotAtNanos;
 
   // The log index and the size of the latest snapshot, which can be incomplete.
@@ -91,6 +96,7 @@ final class LogCompactor {
       RaftSettings settings,
       StoreDirectory directory,
       DiskBudget diskBudget,
+      RefillTracker refillTracker,
       SnapshotStorage storage,
       BackgroundTasks tasks,
       long replayedBytes) {
@@ -98,6 +104,7 @@ final class LogCompactor {
     this.settings = settings;
     this.directory = directory;
     this.diskBudget = diskBudget;
+    this.refillTracker = refillTracker;
     this.storage = storage;
     this.tasks = tasks;
     this.failedSnapshotCount = context.getMetrics().getCounter("raft_failed_snapshots_total");
@@ -127,15 +134,18 @@ final class LogCompactor {
             && logBytes
                 >= (long)
                     (thresholdFactor * (double) Math.max(settings.minLogBytes(), snapshotBytes));
+    boolean spaceLow =
+        obsoleteBytes
+            >= Math.max(
+                MIN_OBSOLETE_BYTES, diskBudget.getSpareBytes() - GroupMember.MAX_COMMIT_DISK_BYTES);
     snapshotDue =
         logLarge
             || indexFull
-            || obsoleteBytes
-                >= Math.max(
-                    MIN_OBSOLETE_BYTES,
-                    diskBudget.getSpareBytes() - GroupMember.MAX_COMMIT_DISK_BYTES);
+            || (spaceLow && !waitingForRefill && !refillTracker.isRefillRunning());
     if (snapshotDue) {
       startCompaction(member, division);
+    } else if (spaceLow && !waitingForRefill) {
+      compactAfterRefill(member, division);
     }
   }
 
@@ -144,6 +154,7 @@ final class LogCompactor {
     lastEntry = entry;
     resetLastSnapshot();
     snapshotDue = false;
+    compactionOverdue = false;
   }
 
   /**
@@ -152,6 +163,14 @@ final class LogCompactor {
    */
   boolean isMemoryExhausted() {
     return memoryExhausted;
+  }
+
+  /**
+   * Returns whether a compaction has been postponed and has not ended. Commits must then fit on
+   * this member's disk, even if they fit on both others. Called on the event loop.
+   */
+  boolean isCompactionOverdue() {
+    return compactionOverdue;
   }
 
   /** Compacts now, and keeps no segment for a follower. Called on the event loop. */
@@ -181,6 +200,26 @@ final class LogCompactor {
 
   private boolean isDeletionUrgent() {
     return snapshotDue || rewriting || isDiskLow();
+  }
+
+  /** Does not rely on a later entry, because commits can be refused until the compaction. */
+  private void compactAfterRefill(GroupMember member, RaftServer.Division division) {
+    waitingForRefill = true;
+    compactionOverdue = true;
+    tasks.startTask(
+        () -> {
+          while (refillTracker.isRefillRunning()) {
+            Thread.sleep(REFILL_POLL_INTERVAL);
+          }
+          context.execute(
+              () -> {
+                waitingForRefill = false;
+                snapshotDue = true;
+                if (!tasks.isStopping()) {
+                  startCompaction(member, division);
+                }
+              });
+        });
   }
 
   private void startCompaction(GroupMember member, RaftServer.Division division) {
@@ -226,6 +265,8 @@ final class LogCompactor {
           context.execute(
               () -> {
                 compacting = false;
+                compactionOverdue =
+                    waitingForRefill || (compactionOverdue && written && snapshotDue);
                 if (written && snapshotDue && !tasks.isStopping()) {
                   startCompaction(member, division);
                 }

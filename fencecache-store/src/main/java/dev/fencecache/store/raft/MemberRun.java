@@ -64,6 +64,7 @@ final class MemberRun implements Closeable {
   private final DelayMonitor delayMonitor = new DelayMonitor();
   private final DirectoryGuard directoryGuard;
   private final SpaceReclaimer spaceReclaimer;
+  private final RefillTracker refillTracker;
   private final StopRecords stopRecords;
   private final StateVerifier verifier;
   private final AppendForwarder forwarder;
@@ -86,6 +87,7 @@ final class MemberRun implements Closeable {
         new DirectoryGuard(
             context.getNodeId(), services.memberIds, peers, directory, this::handlePeerStart);
     spaceReclaimer = new SpaceReclaimer(services, directoryGuard);
+    refillTracker = new RefillTracker(context.getClock());
     stopRecords = new StopRecords(peers, directory);
     verifier = new StateVerifier(context, peers, member, () -> tasks.startTask(this::rewriteFiles));
     forwarder = new AppendForwarder(context, peers);
@@ -105,6 +107,7 @@ final class MemberRun implements Closeable {
                 directory,
                 services.settings.getCallTimeout(),
                 services.pacer,
+                refillTracker,
                 services.stallLog,
                 context.getMetrics(),
                 this::handleDamagedFile));
@@ -127,6 +130,10 @@ final class MemberRun implements Closeable {
   @Nullable RatisMember getRatis() {
     Running current = running;
     return current == null ? null : current.ratis;
+  }
+
+  RefillTracker getRefillTracker() {
+    return refillTracker;
   }
 
   boolean isGateOpen() {
@@ -297,6 +304,7 @@ final class MemberRun implements Closeable {
             verifier,
             directory,
             services.diskBudget,
+            refillTracker,
             plan.getReplayedBytes(),
             tasks,
             services.stallLog,

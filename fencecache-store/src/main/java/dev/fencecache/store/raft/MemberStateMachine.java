@@ -64,6 +64,7 @@ final class MemberStateMachine extends BaseStateMachine {
       StateVerifier verifier,
       StoreDirectory directory,
       DiskBudget diskBudget,
+      RefillTracker refillTracker,
       long replayedBytes,
       BackgroundTasks tasks,
       StallLog stallLog,
@@ -76,7 +77,8 @@ final class MemberStateMachine extends BaseStateMachine {
     this.segmentBytes = settings.getSegmentBytes();
     this.storage = new SnapshotStorage(directory);
     this.compactor =
-        new LogCompactor(context, settings, directory, diskBudget, storage, tasks, replayedBytes);
+        new LogCompactor(
+            context, settings, directory, diskBudget, refillTracker, storage, tasks, replayedBytes);
     this.tasks = tasks;
     this.stallLog = stallLog;
     this.listener = listener;
@@ -204,6 +206,11 @@ final class MemberStateMachine extends BaseStateMachine {
   /** See {@link LogCompactor#isMemoryExhausted}. */
   boolean isMemoryExhausted() {
     return compactor.isMemoryExhausted();
+  }
+
+  /** See {@link LogCompactor#isCompactionOverdue}. */
+  boolean isCompactionOverdue() {
+    return compactor.isCompactionOverdue();
   }
 
   /** Starts to replace the snapshot and the closed log segments with a new snapshot. */

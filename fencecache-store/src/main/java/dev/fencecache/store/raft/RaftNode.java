@@ -101,9 +101,7 @@ public final class RaftNode implements AutoCloseable {
         .getMetrics()
         .registerGauge(
             "raft_snapshot_blocked", () -> services.diskBudget().isSnapshotBlocked() ? 1 : 0);
-    getMember()
-        .setSpareDiskSupplier(
-            () -> services.peers().computeSpareDiskBytes(services.diskBudget().getSpareBytes()));
+    getMember().setSpareDiskSupplier(this::computeSpareDiskBytes);
     getMember().setSnapshotMemoryCheck(this::isSnapshotMemoryExhausted);
     run = new MemberRun(services);
     heartbeatDueAtNanos = context.getClock().readNanos() + getHeartbeatIntervalNanos();
@@ -120,6 +118,10 @@ public final class RaftNode implements AutoCloseable {
   /** Returns the Ratis server, or null until it has started. Thread-safe. */
   @Nullable RatisMember getRatis() {
     return run.getRatis();
+  }
+
+  RefillTracker getRefillTracker() {
+    return run.getRefillTracker();
   }
 
   GroupPeers getPeers() {
@@ -165,6 +167,15 @@ public final class RaftNode implements AutoCloseable {
     long hostCount =
         membership.getMembers(Role.PRIMARY_GROUP).stream().map(Member::host).distinct().count();
     return hostCount == 1 ? IoMode.DIRECT : IoMode.BUFFERED;
+  }
+
+  private long computeSpareDiskBytes() {
+    long ownBytes = services.diskBudget().getSpareBytes();
+    long majorityBytes = services.peers().computeSpareDiskBytes(ownBytes);
+    RatisMember ratis = getRatis();
+    return ratis != null && ratis.getStateMachine().isCompactionOverdue()
+        ? Math.min(ownBytes, majorityBytes)
+        : majorityBytes;
   }
 
   private boolean isSnapshotMemoryExhausted() {

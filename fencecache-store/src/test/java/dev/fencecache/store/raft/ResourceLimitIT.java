@@ -9,9 +9,11 @@ import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.store.RecordingCallback;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,6 +95,56 @@ class ResourceLimitIT {
   }
 
   @Test
+  void leaderWithSmallDiskPostponesCompactionUntilRefillEnds() throws IOException {
+    String id = "primary-1";
+    group.startAll();
+    group.waitUntil(() -> !isPutRefused("row") && countSnapshots(id) > 0);
+    RefillTracker tracker = group.getRefillTracker(id);
+    tracker.recordChunk("refilled");
+    group.setDiskBytes(id, 26 * MIB);
+
+    int commitCount = 0;
+    do {
+      tracker.recordChunk("refilled");
+      if (!group.waitForLeader().equals(id)) {
+        group.moveLeadership(id);
+      }
+    } while (!isPutRefused("row") && ++commitCount < 2000);
+
+    assertThat(commitCount).isLessThan(2000);
+    assertThat(countSnapshots(id)).isEqualTo(1);
+    tracker.endRefill("refilled");
+    group.waitUntil(() -> countSnapshots(id) > 1);
+    group.waitUntil(() -> !isPutRefused("row"));
+  }
+
+  @Test
+  void leaderTracksRefillOfFollower() throws IOException {
+    String id = "primary-3";
+    group.startAll();
+    group.commitAndCompact("value");
+
+    // A refill can start and end between two polls.
+    var observed = new AtomicBoolean();
+    for (int attempt = 0; attempt < 20 && !observed.get(); attempt++) {
+      group.stopMember(id);
+      FileUtils.deleteFully(group.getDirectory(id));
+      group.startMember(id);
+      group.waitUntil(
+          () -> {
+            observed.set(isRefillRunning());
+            return observed.get() || group.getState(id).mode() != Mode.UNAVAILABLE;
+          });
+    }
+
+    assertThat(observed).isTrue();
+    group.waitForLeader();
+    // A refill also ends by its timeout.
+    Duration timeout = RefillTracker.PROGRESS_TIMEOUT.minusSeconds(5);
+    assertThat(TestGroup.pollCondition(() -> !isRefillRunning(), timeout)).isTrue();
+  }
+
+  @Test
   void entryCountAloneCompactsLog() {
     group.setMaxLogEntryCount(64);
     group.startAll();
@@ -156,6 +208,14 @@ class ResourceLimitIT {
     }
 
     group.assertEveryMemberHas(group.commitValue("key", "value"), "value");
+  }
+
+  private long countSnapshots(String id) {
+    return group.getCount(id, "raft_snapshots_total");
+  }
+
+  private boolean isRefillRunning() {
+    return TestGroup.IDS.stream().anyMatch(id -> group.getRefillTracker(id).isRefillRunning());
   }
 
   /** Writes {@code key} once a leader decides, and returns whether that was {@code OVERLOADED}. */

@@ -105,7 +105,7 @@ final class TestGroup implements AutoCloseable {
     diskBytesById.put(id, byteCount);
   }
 
-  private long computeFreeBytes(String id) {
+  long computeFreeBytes(String id) {
     synchronized (getFreeSpaceLock(id)) {
       Long diskBytes = diskBytesById.get(id);
       return diskBytes == null ? 1L << 40 : diskBytes - sumFileBytes(getDirectory(id).toFile());
@@ -240,6 +240,10 @@ final class TestGroup implements AutoCloseable {
   /** Returns the object whose monitor Ratis holds while it changes the member's role. */
   Object getServerLock(String id) {
     return nodes.get(id).getRatis().getStateMachine().getDivision();
+  }
+
+  RefillTracker getRefillTracker(String id) {
+    return nodes.get(id).getRefillTracker();
   }
 
   RatisMember getRatis(String id) {
