@@ -50,10 +50,15 @@ public final class Sql {
   public static final int REPLICATION_TIMEOUT_SECONDS = 10;
 
   /**
-   * The keys of a shared advisory lock that each of our transactions holds. It shows other sessions
-   * whose transaction that is, whereas a pooler can leave our name on another client's session.
+   * The keys of a shared advisory lock that each of our transactions holds if it can write. It
+   * shows other sessions whose transaction that is, whereas a pooler can leave our name on another
+   * client's session.
    */
   public static final String MARKER_LOCK_KEYS = "1638819832, 0";
+
+  private static final String MARKED_CALLS =
+      "%s, pg_catalog.pg_try_advisory_xact_lock_shared(%s)"
+          .formatted(OWN_SETTING_CALLS, MARKER_LOCK_KEYS);
 
   private Sql() {}
 
@@ -177,12 +182,16 @@ public final class Sql {
    * @param settings each as {@code name=value}
    */
   public static String wrapInTransaction(String statements, String... settings) {
-    return createTransaction("READ COMMITTED", statements, settings);
+    return appendCommit(beginTransaction(settings), statements);
   }
 
-  /** Like {@link #wrapInTransaction}, with one snapshot for all {@code statements}. */
+  /**
+   * Like {@link #wrapInTransaction}, with one snapshot for all {@code statements}. They must write
+   * nothing, since the transaction holds no marker lock.
+   */
   public static String wrapInSnapshot(String statements, String... settings) {
-    return createTransaction("REPEATABLE READ", statements, settings);
+    return appendCommit(
+        createBeginning("REPEATABLE READ", OWN_SETTING_CALLS, settings), statements);
   }
 
   /**
@@ -192,12 +201,13 @@ public final class Sql {
    */
   public static String wrapInLockedSnapshot(
       IsolationLevel isolationLevel, String lockStatements, String statements) {
-    return createTransaction(isolationLevel.toSql() + "; " + lockStatements, statements);
+    return appendCommit(
+        createBeginning(isolationLevel.toSql() + "; " + lockStatements, MARKED_CALLS), statements);
   }
 
   /** Returns the start of {@link #wrapInTransaction}, for a transaction of several round trips. */
   public static String beginTransaction(String... settings) {
-    return createBeginning("READ COMMITTED", settings);
+    return createBeginning("READ COMMITTED", MARKED_CALLS, settings);
   }
 
   /**
@@ -211,18 +221,17 @@ public final class Sql {
             .formatted(timeout.toMillis()));
   }
 
-  private static String createTransaction(
-      String isolationLevel, String statements, String... settings) {
-    return "%s; %s; COMMIT".formatted(createBeginning(isolationLevel, settings), statements);
+  private static String appendCommit(String beginning, String statements) {
+    return "%s; %s; COMMIT".formatted(beginning, statements);
   }
 
-  private static String createBeginning(String isolationLevel, String... settings) {
+  private static String createBeginning(String isolationLevel, String calls, String... settings) {
     String setCalls =
         Stream.concat(PLANNER_SETTINGS.stream(), Stream.of(settings))
             .map(setting -> "pg_catalog.set_config('" + setting.replace("=", "', '") + "', true)")
             .collect(Collectors.joining(", "));
-    return "BEGIN ISOLATION LEVEL %s; SELECT pg_catalog.concat(%s, %s, pg_catalog.pg_try_advisory_xact_lock_shared(%s))"
-        .formatted(isolationLevel, OWN_SETTING_CALLS, setCalls, MARKER_LOCK_KEYS);
+    return "BEGIN ISOLATION LEVEL %s; SELECT pg_catalog.concat(%s, %s)"
+        .formatted(isolationLevel, calls, setCalls);
   }
 
   public static String quoteIdentifier(String name) {
