@@ -79,14 +79,15 @@ class HostSessionTest {
   }
 
   @Test
-  void reportsLossOnNewConnectionWhoseFirstCommandWasCommit() {
+  void reportsLossBeforeFirstCommitOfNewConnection() {
     openCaller().sendCommands("SET a 1");
     client.historyId = 2;
     Caller later = openCaller();
-    later.sendCommands("SET b 2");
 
-    assertThat(later.sendCommands("GET a")).startsWith("-HISTORYCHANGED");
+    assertThat(later.sendCommands("SET b 2")).startsWith("-HISTORYCHANGED");
+    assertThat(later.sendCommands("GET b")).isEqualTo(joinLines("$-1"));
     assertThat(later.sendCommands("GET a")).isEqualTo(joinLines("$1", "1"));
+    assertThat(openCaller().sendCommands("SET c 3", "SET d 4")).isEqualTo(joinLines("+OK", "+OK"));
   }
 
   @Test

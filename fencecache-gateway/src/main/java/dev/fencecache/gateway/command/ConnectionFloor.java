@@ -97,6 +97,9 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
 
   /** Returns whether the connection has yet to report lost commits. */
   boolean isOutdated() {
+    if (historyId == LogPosition.NO_HISTORY) {
+      return sessionPosition.getLossCount() > sessionPosition.getReportedLossCount();
+    }
     return lossUnreported || hasLostPosition();
   }
 
