@@ -357,16 +357,25 @@ final class LeaseTable {
     }
 
     void answerWaiters(Answer answer) {
+      answerWaiters(
+          answer, waiter -> answer.validThrough() >= Math.max(waiter.floor(), waiter.fence()));
+      // A read of the entry copies its value, so all waiters share one.
+      waiters.stream()
+          .map(Waiter::floor)
+          .min(Long::compare)
+          .map(minFloor -> state.readEntry(key, minFloor))
+          .ifPresent(
+              entry -> answerWaiters(entry, waiter -> entry.validThrough() >= waiter.floor()));
+    }
+
+    private void answerWaiters(Answer answer, Predicate<Waiter> condition) {
       removeWaiters(
           waiter -> {
-            Answer reply =
-                answer.validThrough() >= Math.max(waiter.floor(), waiter.fence())
-                    ? answer
-                    : state.readEntry(key, waiter.floor());
-            if (reply != null) {
-              sendAnswer(waiter, reply);
+            boolean answered = condition.test(waiter);
+            if (answered) {
+              sendAnswer(waiter, answer);
             }
-            return reply != null;
+            return answered;
           });
     }
 

@@ -59,6 +59,21 @@ class LeaseTest {
   }
 
   @Test
+  void sharesOneCopyOfEntryAmongWaitersWithHigherFloor() {
+    upstream.commitWrite(Key.of("other"), "y");
+    fixture.deliverStream();
+    node.sendGet(KEY, 3).getLease();
+    var firstWaiter = node.sendGet(KEY, 3);
+    var secondWaiter = node.sendGet(KEY, 3);
+
+    node.fillLease(holder, KEY, 2);
+
+    assertThat(firstWaiter.getValue()).isEqualTo("v1");
+    assertThat(firstWaiter.getAnswer().validThrough()).isEqualTo(3);
+    assertThat(secondWaiter.getAnswer().value()).isSameAs(firstWaiter.getAnswer().value());
+  }
+
+  @Test
   void answersWaiterOfVoidedLeaseOnlyThroughPromisedPosition() {
     upstream.commitWrite(KEY, "v2");
     fixture.deliverStream();
