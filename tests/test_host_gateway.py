@@ -196,6 +196,18 @@ def test_port_accepts_both_values_of_a_rotating_credential(gateways: Gateways) -
         assert redis.Redis(host="127.0.0.1", port=resp_port, password=password).get("product:1") is None
 
 
+def test_port_refuses_previous_value_after_restart(gateways: Gateways) -> None:
+    resp_port = find_free_port()
+    gateways.cluster.run_command("credential", "add", "commit")
+    secrets_directory = gateways.cluster.directory / "secrets"
+    (secrets_directory / "commit.credential.next").rename(secrets_directory / "commit.credential.previous")
+    gateways.start_serving("a", f"--resp-port={resp_port}")
+
+    password = (secrets_directory / "commit.credential.previous").read_text().strip()
+    with pytest.raises(redis.ResponseError, match="WRONGPASS"):
+        redis.Redis(host="127.0.0.1", port=resp_port, password=password).get("product:1")
+
+
 def test_directories_admit_the_group_whatever_the_umask_is(gateways: Gateways) -> None:
     previous_umask = os.umask(0o077)
     try:

@@ -3,5 +3,6 @@
 - **Found by:** a tester of the contracts with outside libraries.
 - **How it showed:** its port refused the new value before a restart, and the old one afterwards.
 - **Cause:** it read only the named file, while members also read the `.next` and `.previous` files.
-- **Fix:** both use `CredentialRotation.readAcceptedDigests`, for the monitoring credential too. Like a member, the gateway is restarted after each step.
-- **Test:** `test_port_accepts_both_values_of_a_rotating_credential`.
+- **Fix:** it also accepts the `.next` file, for the monitoring credential too.
+- **Failed first:** accepting `.previous` as well, like a member. A reviewer showed that a gateway restarted in step 2 then kept a revoked value, which no status check sees. That version also read the file twice, which fails on a pipe.
+- **Test:** `test_port_accepts_both_values_of_a_rotating_credential`, `test_port_refuses_previous_value_after_restart`.

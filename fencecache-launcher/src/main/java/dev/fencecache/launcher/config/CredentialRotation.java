@@ -27,18 +27,22 @@ public record CredentialRotation(Secrets secrets, String name) {
 
   /** Returns the digests that a starting node accepts, the current one first. */
   public List<CredentialDigest> readAcceptedDigests() {
-    return readAcceptedDigests(resolveFile(getCurrentName()));
+    return Stream.concat(
+            Stream.of(getCurrentName()), listExtraNames().stream().filter(secrets::hasSecret))
+        .map(secrets::readDigest)
+        .toList();
   }
 
-  /** The same for a credential's current {@code file}, whatever its name is. */
-  public static List<CredentialDigest> readAcceptedDigests(Path file) {
+  /**
+   * Returns the value in a holder's {@code file}, and then the next value if one exists. The
+   * previous value is omitted, since no status check would notice that a holder still accepts it.
+   */
+  public static List<String> readHolderValues(Path file) {
     var directory = new Secrets(file.toAbsolutePath().resolveSibling(""));
     String fileName = String.valueOf(file.getFileName());
     return Stream.concat(
-            Stream.of(fileName),
-            Stream.of(fileName + NEXT_SUFFIX, fileName + PREVIOUS_SUFFIX)
-                .filter(directory::hasSecret))
-        .map(directory::readDigest)
+            Stream.of(fileName), Stream.of(fileName + NEXT_SUFFIX).filter(directory::hasSecret))
+        .map(directory::readSecret)
         .toList();
   }
 

@@ -103,7 +103,11 @@ public record Secrets(Path directory) {
   }
 
   CredentialDigest readDigest(String name) {
-    String text = readSecret(name);
+    return parseDigest(readSecret(name));
+  }
+
+  /** Returns the digest for the {@code text} of a file that has a credential or only its digest. */
+  public static CredentialDigest parseDigest(String text) {
     return text.startsWith(DIGEST_PREFIX)
         ? CredentialDigest.parseHex(text.substring(DIGEST_PREFIX.length()))
         : CredentialDigest.computeDigest(text);

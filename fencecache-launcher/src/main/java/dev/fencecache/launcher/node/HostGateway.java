@@ -26,7 +26,6 @@ import dev.fencecache.transport.TransportSettings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,14 +62,11 @@ public final class HostGateway implements AutoCloseable {
   /** Reads the files that {@code config} names, and connects to nothing yet. */
   public HostGateway(HostGatewayConfig config, String clientId) throws IOException {
     this.config = config;
-    String credential =
+    List<String> credentials =
         config.credentialFile() == null
-            ? AccessPolicy.ANONYMOUS
-            : readCredential(config.credentialFile());
-    acceptedDigests =
-        config.credentialFile() == null
-            ? List.of(CredentialDigest.computeDigest(credential))
-            : CredentialRotation.readAcceptedDigests(config.credentialFile());
+            ? List.of(AccessPolicy.ANONYMOUS)
+            : CredentialRotation.readHolderValues(config.credentialFile());
+    acceptedDigests = parseDigests(credentials);
     HostGatewayConfig.TcpPorts ports = config.ports();
     // A listener verifies no peer, so its own certificate can stand in for the authority.
     serverTls =
@@ -81,7 +77,7 @@ public final class HostGateway implements AutoCloseable {
     adminAuthorizer = config.admin() == null ? null : createAuthorizer(config.admin());
     TransportSettings transport =
         TransportSettings.createDefault()
-            .withCredential(credential)
+            .withCredential(credentials.getFirst())
             .withTls(config.caFile() == null ? null : TlsContexts.loadForClient(config.caFile()));
     sockets = config.sockets() == null ? null : new SocketDirectory(config.sockets());
     runtime = new NettyRuntime(clientId, transport);
@@ -229,18 +225,17 @@ public final class HostGateway implements AutoCloseable {
   }
 
   private static AdminAuthorizer createAuthorizer(HostGatewayConfig.AdminPort admin) {
-    List<CredentialDigest> monitoringDigests =
+    List<String> monitoringCredentials =
         admin.credentialFile() == null
-            ? List.of(CredentialDigest.computeDigest(UUID.randomUUID().toString()))
-            : CredentialRotation.readAcceptedDigests(admin.credentialFile());
+            ? List.of(UUID.randomUUID().toString())
+            : CredentialRotation.readHolderValues(admin.credentialFile());
     return new AdminAuthorizer(
         admin.credentialFile() != null || !HostGatewayConfig.isLoopback(admin.host()),
-        monitoringDigests,
+        parseDigests(monitoringCredentials),
         List.of());
   }
 
-  private static String readCredential(Path file) {
-    return new Secrets(file.toAbsolutePath().resolveSibling(""))
-        .readSecret(String.valueOf(file.getFileName()));
+  private static List<CredentialDigest> parseDigests(List<String> credentials) {
+    return credentials.stream().map(Secrets::parseDigest).toList();
   }
 }
