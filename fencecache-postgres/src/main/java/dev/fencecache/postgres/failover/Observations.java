@@ -31,7 +31,7 @@ public final class Observations {
   private final LinkedHashMap<String, String> successorIdsByTermId = new LinkedHashMap<>();
 
   /** The same by {@link PrimaryStatus#getTimelineId}, until a server on it is confirmed again. */
-  private final Map<String, String> successorIdsByTimelineId = new HashMap<>();
+  private final Map<PrimaryStatus.TimelineId, String> successorIdsByTimelineId = new HashMap<>();
 
   /** The first of {@code instances} is that of the primary group, which cannot be removed. */
   public Observations(List<Instance> instances) {
@@ -157,10 +157,16 @@ public final class Observations {
         : successorId;
   }
 
-  /** Makes a confirmation that followed a replacement outlast the server's next restart. */
+  /**
+   * Makes a confirmation that followed a replacement outlast the server's next restart. It also
+   * covers later timelines, whose numbers the next promotions can reuse.
+   */
   void recordConfirmation(PrimaryStatus primary) {
     if (!primary.confirmationTime().isEmpty() && findSuccessorId(primary) == null) {
-      successorIdsByTimelineId.remove(primary.getTimelineId());
+      successorIdsByTimelineId
+          .keySet()
+          .removeIf(
+              id -> id.systemId() == primary.systemId() && id.timeline() >= primary.timeline());
     }
   }
 

@@ -80,8 +80,10 @@ public record PrimaryStatus(
     return startTime + "/" + confirmationTime;
   }
 
-  /** Returns an id that a restart keeps and a promotion changes. */
-  String getTimelineId() {
-    return systemId + "/" + timeline;
+  /** An id that a restart keeps and a promotion changes. */
+  record TimelineId(long systemId, long timeline) {}
+
+  TimelineId getTimelineId() {
+    return new TimelineId(systemId, timeline);
   }
 }

@@ -1,0 +1,56 @@
+package dev.fencecache.postgres.failover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.core.runtime.ClockReading;
+import dev.fencecache.postgres.jdbc.JdbcUrl;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ObservationsTest {
+  private final Instance first =
+      new Instance("node-0", new JdbcUrl("jdbc:postgresql://db0/shop"), true);
+  private final Instance second =
+      new Instance("node-1", new JdbcUrl("jdbc:postgresql://db1/shop"), true);
+  private final Observations observations = new Observations(List.of(first, second));
+  private int startCount;
+
+  @Test
+  void forgetsLaterTimelinesWhenRestoredServerIsConfirmed() {
+    observePrimary(first, 1, "");
+    observePrimary(second, 2, "");
+    observePrimary(first, 3, "");
+    assertThat(observations.findSuccessorId(observePrimary(second, 2, ""))).isEqualTo("node-0");
+    assertThat(observations.findSuccessorId(observePrimary(first, 1, ""))).isEqualTo("node-1");
+
+    observePrimary(first, 1, "confirmed");
+
+    assertThat(observations.findSuccessorId(observePrimary(second, 2, ""))).isNull();
+  }
+
+  /** Observes a newly started primary at {@code instance}. */
+  private PrimaryStatus observePrimary(Instance instance, long timeline, String confirmationTime) {
+    String startTime = String.valueOf(++startCount);
+    var primary =
+        new PrimaryStatus(
+            startTime,
+            1,
+            timeline,
+            confirmationTime,
+            FailoverMode.FENCED,
+            true,
+            0,
+            Set.of(),
+            false);
+    var streams = new WalStreams(true, Set.of(), null, new WalStreams.Address("", 5432), null);
+    observations.addObservation(
+        instance,
+        new Observation.Reply(
+            ClockReading.of(new ManualClock()),
+            new ServerStatus(false, timeline, startTime, 1, true, streams),
+            primary,
+            false));
+    return primary;
+  }
+}
