@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -107,6 +108,35 @@ class CommandDurabilityIT extends DatabaseFixture {
   }
 
   @Test
+  void refusesMigrationBeforeItRunsIfRoleCannotSeeStandbys() throws IOException {
+    server.runSql("CREATE ROLE shop LOGIN PASSWORD 'secret'", "CREATE DATABASE shop OWNER shop");
+    String url = server.getUrl().replaceAll("postgres[?]user=.*", "shop?user=shop&password=secret");
+    makeStandbySynchronous();
+    Path migration =
+        Files.writeString(
+            directory.resolve("migration.sql"), "CREATE TABLE product (id int PRIMARY KEY)");
+
+    CommandResult.runCommand(
+            "postgres", "install", "--url", url, "--table=product", "--migration=" + migration)
+        .assertError(1, "pg_read_all_stats");
+
+    assertThat(queryCount(url, "SELECT count(*) FROM pg_tables WHERE tablename = 'product'"))
+        .isZero();
+  }
+
+  @Test
+  void runsMigrationOfFirstInstallationBesideUnpromotableStandby() throws IOException {
+    CommandResult.runCommand("postgres", "uninstall", "--url", server.getUrl(), "--table=product")
+        .assertSuccess();
+
+    runInstall(
+            "--table=product", createMigration(), "--unpromotable-replica-url=" + standby.getUrl())
+        .assertSuccess();
+
+    assertThat(queryCount("SELECT count(*) FROM product")).isOne();
+  }
+
+  @Test
   void storesFailoverModeBeforeItWaitsForStandby() throws IOException {
     makeStandbySynchronous();
     standby.stop();
@@ -169,7 +199,11 @@ class CommandDurabilityIT extends DatabaseFixture {
   }
 
   private long queryCount(String query) {
-    try (Connection connection = server.openConnection()) {
+    return queryCount(server.getUrl(), query);
+  }
+
+  private static long queryCount(String url, String query) {
+    try (Connection connection = DriverManager.getConnection(url)) {
       return Sql.queryRow(connection, query).getLong("count");
     } catch (SQLException e) {
       throw new IllegalStateException(e);

@@ -43,6 +43,10 @@ public final class CommitGuard {
 
   /** Precedes a transaction. Throws if an origin would not start a commit. */
   public void checkNewCommit(Connection connection) throws SQLException {
+    if (checkedStatus == null) {
+      // Some refusals follow only from a poll, and must precede the transaction.
+      locator.pollInstances(/* includesFailed= */ true);
+    }
     PrimaryStatus status = updateMachine(connection);
     requireDecision(connection, status.hasSynchronousStandbys());
     if (checkedStatus == null) {

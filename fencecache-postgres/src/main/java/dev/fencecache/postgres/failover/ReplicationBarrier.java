@@ -40,9 +40,11 @@ public final class ReplicationBarrier {
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
 
   // PostgreSQL waits only for a transaction that has written WAL, which setval always does.
-  // Without the schema there is no wait, and only the flush positions decide.
+  // Without the schema there is no wait, and only the flush positions decide. The transaction id
+  // then still writes a commit record, which the standbys receive and replay.
   public static final String WRITE_QUERY =
-      "SELECT pg_catalog.setval(pg_catalog.to_regclass('fencecache.replication_barrier'), 1)";
+      "SELECT pg_catalog.setval(pg_catalog.to_regclass('fencecache.replication_barrier'), 1),"
+          + " pg_catalog.pg_current_xact_id()";
 
   private static final String CHECK_QUERY =
       """
