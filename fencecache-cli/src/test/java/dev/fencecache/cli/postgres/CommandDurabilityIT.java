@@ -130,7 +130,10 @@ class CommandDurabilityIT extends DatabaseFixture {
         .assertSuccess();
 
     runInstall(
-            "--table=product", createMigration(), "--unpromotable-replica-url=" + standby.getUrl())
+            "--table=product",
+            "--failover=fenced",
+            createMigration(),
+            "--unpromotable-replica-url=" + standby.getUrl())
         .assertSuccess();
 
     assertThat(queryCount("SELECT count(*) FROM product")).isOne();
