@@ -10,6 +10,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The work of one step is bounded and done once. Most tests run the steps without an origin. */
 class ListingRebuildIT extends ListingFixture {
@@ -24,20 +26,42 @@ class ListingRebuildIT extends ListingFixture {
     runSql("SELECT fencecache.append_batch(0, 0)");
   }
 
-  @Test
-  void rebuildsWhenOneChangeHasTooManyRootsForChunk() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1000})
+  void rebuildsWhenOneChangeHasTooManyRoots(int chunkSize) throws SQLException {
+    setMaxRootCount(1000);
     runSql("INSERT INTO product_category SELECT 1, id FROM generate_series(100, 1199) id");
     catchUp();
     runSql("UPDATE product SET is_active = false WHERE id = 1");
+    runSql("UPDATE product SET is_active = false WHERE id = 2");
     changeOwnSchema("UPDATE fencecache.listing SET state = 'catching_up'");
 
-    runStep(connection, PREFIX, 1);
+    runStep(connection, PREFIX, chunkSize);
 
     assertThat(getState()).isEqualTo("pruning");
+    runStep(connection, PREFIX, chunkSize);
     assertThat(countRows("listing_change")).isZero();
     catchUp();
-    assertThat(queryLong(connection, "SELECT sum(item_count) FROM fencecache.listing_summary"))
-        .isEqualTo(4);
+    assertThat(countItems()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 1000})
+  void appliesChangesThatHaveTooManyRootsOnlyTogether(int chunkSize) throws SQLException {
+    setMaxRootCount(2000);
+    runSql(
+        "INSERT INTO product_category SELECT * FROM generate_series(1, 2) product_id, generate_series(100, 1199) id");
+    catchUp();
+    runSql("UPDATE product SET is_active = false WHERE id <= 3");
+    changeOwnSchema("UPDATE fencecache.listing SET state = 'catching_up'");
+
+    runStep(connection, PREFIX, chunkSize);
+    while (getState().equals("catching_up")) {
+      runStep(connection, PREFIX, 1000);
+    }
+
+    assertThat(getState()).isEqualTo("awaited");
+    assertThat(countItems()).isEqualTo(2);
   }
 
   @Test
@@ -101,6 +125,23 @@ class ListingRebuildIT extends ListingFixture {
     assertThat(queryLong(connection, requestsSql))
         .as("requests beside a large, empty file")
         .isZero();
+  }
+
+  @Test
+  void keepsChangesBeyondShareOfLimitWhileAllListingsStayBelowIt() throws SQLException {
+    installViews(
+        "\"other\": {\"table\": \"review\", \"list\": true, \"key\": [], \"columns\": [\"id\"], \"page_size\": 2}");
+    runSql("INSERT INTO offer SELECT id, 1 FROM generate_series(100, 1099) id");
+    long queueBytes =
+        queryLong(connection, "SELECT sum(pg_column_size(c.*)) FROM fencecache.listing_change c");
+    long changeCount = countRows("listing_change");
+    changeOwnSchema(
+        "CREATE OR REPLACE FUNCTION fencecache.get_max_outbox_bytes() RETURNS bigint RETURN "
+            + queueBytes * 3 / 2);
+
+    changeOwnSchema("SELECT fencecache.record_listing_problem('listing:', 'a test')");
+
+    assertThat(countRows("listing_change")).isEqualTo(changeCount);
   }
 
   @Test
@@ -170,6 +211,16 @@ class ListingRebuildIT extends ListingFixture {
         connection,
         "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted AND "
             + condition);
+  }
+
+  private void setMaxRootCount(int rootCount) throws SQLException {
+    changeOwnSchema(
+        "CREATE OR REPLACE FUNCTION fencecache.get_max_root_count() RETURNS integer RETURN "
+            + rootCount);
+  }
+
+  private long countItems() {
+    return queryLong(connection, "SELECT sum(item_count) FROM fencecache.listing_summary");
   }
 
   private void catchUp() throws SQLException {

@@ -6,11 +6,11 @@
 DECLARE
   prefix CONSTANT text := step.key_prefix;
   is_awaited CONSTANT boolean := step.snapshot IS NOT NULL;
-  chunk_size CONSTANT integer := step.chunk_size;
-  -- No chunk divides one change, so a step that has timed out must also follow it to fewer roots.
-  root_limit CONSTANT integer := CASE WHEN is_awaited THEN 4 * chunk_size ELSE 1000 * least(chunk_size, 1000) END;
+  chunk_size integer := step.chunk_size;
+  root_limit CONSTANT integer := CASE WHEN is_awaited THEN 4 * chunk_size ELSE fencecache.get_max_root_count() END;
   outer_lock_timeout CONSTANT text := current_setting('lock_timeout');
   listing_time timestamptz;
+  change_count integer;
   has_more boolean;
   has_unknown_roots boolean;
 BEGIN
@@ -56,20 +56,30 @@ BEGIN
     step.state := CASE WHEN step.root_cursor IS NULL THEN 'catching_up' ELSE 'scanning' END;
   ELSE
     listing_time := clock_timestamp();
-    WITH change AS (
-      DELETE FROM fencecache.listing_change WHERE ctid = ANY (ARRAY(
-        SELECT * FROM fencecache.list_listing_changes(prefix, coalesce(step.snapshot, '1:1:')) LIMIT chunk_size))
-      RETURNING source_index, key COLLATE "default" AS key),
-    ${reachedRoots}
-    SELECT has_more, has_unknown_roots, ARRAY(SELECT DISTINCT root FROM reached WHERE NOT has_unknown_roots),
-           CASE WHEN is_awaited THEN pg_current_snapshot() END
-      INTO has_more, has_unknown_roots, step.roots, step.snapshot FROM overflow;
+    -- Changes that exceed root_limit only together stay queued, and the step takes fewer. A rebuild would
+    -- not end that overflow, because as many changes can be queued while it runs.
+    LOOP
+      WITH change AS MATERIALIZED (
+        SELECT ctid AS row_id, source_index, key COLLATE "default" AS key
+          FROM fencecache.listing_change WHERE ctid = ANY (ARRAY(
+            SELECT * FROM fencecache.list_listing_changes(prefix, coalesce(step.snapshot, '1:1:')) LIMIT chunk_size))),
+      ${reachedRoots},
+      deleted AS (
+        DELETE FROM fencecache.listing_change
+         WHERE ctid = ANY (ARRAY(SELECT row_id FROM change, overflow WHERE NOT has_unknown_roots)))
+      SELECT (SELECT count(*) FROM change), has_more, has_unknown_roots,
+             ARRAY(SELECT DISTINCT root FROM reached WHERE NOT has_unknown_roots),
+             CASE WHEN is_awaited THEN pg_current_snapshot() END
+        INTO change_count, has_more, has_unknown_roots, step.roots, step.snapshot FROM overflow;
+      EXIT WHEN is_awaited OR NOT has_unknown_roots OR change_count <= 1;
+      chunk_size := greatest(1, change_count / 8);
+    END LOOP;
     IF is_awaited THEN
       PERFORM fencecache.reject_large_change() WHERE has_more OR cardinality(step.roots) >= chunk_size;
     ELSIF has_unknown_roots THEN
       step.state := 'pruning';
       step.root_cursor := NULL;
-    ELSIF cardinality(step.roots) > 4 * chunk_size THEN
+    ELSIF cardinality(step.roots) > 4 * step.chunk_size THEN
       -- A row that many roots share has changed. Later steps take those in chunks.
       INSERT INTO fencecache.listing_change SELECT pg_current_xact_id(), 0, prefix, unnest(step.roots);
       step.roots := '{}';

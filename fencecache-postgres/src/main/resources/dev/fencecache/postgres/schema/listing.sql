@@ -5,7 +5,7 @@
 -- do, unless the listing is behind. See ListingMaintainer.java and model/listings.pml.
 --
 --   Behind, and left by steps:
---   catching_up -> pruning      its tables have unrecorded changes, or a change has too many roots;
+--   catching_up -> pruning      its tables have unrecorded changes, or one change is too large or slow;
 --                               removes the roots that are gone
 --   catching_up -> clearing     its entries can have been altered too; removes all of them
 --   pruning, clearing -> scanning -> catching_up    recomputes every root, and stores what differs
@@ -74,6 +74,10 @@ $$;
 -- The most roots that a probe waits for.
 CREATE OR REPLACE FUNCTION fencecache.get_max_awaited_row_count() RETURNS integer
 LANGUAGE sql IMMUTABLE AS 'SELECT 4000';
+
+-- The number of roots at which one change is replaced by a rebuild.
+CREATE OR REPLACE FUNCTION fencecache.get_max_root_count() RETURNS integer
+LANGUAGE sql IMMUTABLE AS 'SELECT 1000000';
 
 CREATE OR REPLACE FUNCTION fencecache.reject_large_change() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
@@ -360,15 +364,18 @@ LANGUAGE sql AS $$
   SELECT count(*) = chunk_size FROM deleted
 $$;
 
--- Estimates the bytes of a listing's committed changes from a few blocks. The file never shrinks, so
--- its size only bounds them.
-CREATE OR REPLACE FUNCTION fencecache.estimate_listing_change_bytes(prefix text) RETURNS bigint LANGUAGE plpgsql AS $$
+-- Whether the committed changes of all listings exceed the limit, and those of this one exceed an equal share
+-- of it. Both are estimated from a few blocks. The file never shrinks, so its size only bounds them.
+CREATE OR REPLACE FUNCTION fencecache.exceeds_listing_change_limit(prefix text) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
   sample_bytes CONSTANT float8 := 4 * 1024 * 1024;
   scale CONSTANT float8 := greatest(1, pg_relation_size('fencecache.listing_change') / sample_bytes);
 BEGIN
-  RETURN (SELECT scale * coalesce(sum(pg_column_size(c.*)), 0)
-            FROM fencecache.listing_change c TABLESAMPLE SYSTEM (100 / scale) WHERE key_prefix = prefix);
+  RETURN (SELECT scale * least(total_bytes, own_bytes * (SELECT count(*) FROM fencecache.listing))
+                 > fencecache.get_max_outbox_bytes()
+            FROM (SELECT coalesce(sum(pg_column_size(c.*)), 0) AS total_bytes,
+                         coalesce(sum(pg_column_size(c.*)) FILTER (WHERE key_prefix = prefix), 0) AS own_bytes
+                    FROM fencecache.listing_change c TABLESAMPLE SYSTEM (100 / scale)) sample);
 END $$;
 
 -- Makes the next round treat an awaited listing as behind.
@@ -378,7 +385,7 @@ CREATE OR REPLACE FUNCTION fencecache.suspend_listing(prefix text, cause text) R
 $$;
 
 -- Stores why a listing that is behind does not catch up. A rebuild replaces its changes if they exceed
--- its share of the limit, since they would otherwise fill the disk. It also replaces them if is_indivisible
+-- the limit, since they would otherwise fill the disk. It also replaces them if is_indivisible
 -- says that a step with a single change has timed out.
 CREATE OR REPLACE FUNCTION fencecache.record_listing_problem(prefix text, message text, is_indivisible boolean = false)
 RETURNS void LANGUAGE plpgsql AS $$
@@ -389,8 +396,7 @@ BEGIN
     WHERE key_prefix = prefix AND NOT fencecache.is_awaited(state) FOR UPDATE SKIP LOCKED;
   IF FOUND THEN
     UPDATE fencecache.listing SET problem = message WHERE key_prefix = prefix AND problem IS DISTINCT FROM message;
-    IF fencecache.estimate_listing_change_bytes(prefix) * (SELECT count(*) FROM fencecache.listing)
-       > fencecache.get_max_outbox_bytes() OR (is_indivisible AND is_catching_up) THEN
+    IF (is_indivisible AND is_catching_up) OR fencecache.exceeds_listing_change_limit(prefix) THEN
       PERFORM fencecache.discard_listing_changes(prefix, 100000), fencecache.request_rebuild(prefix, 'pruning');
     END IF;
   END IF;
