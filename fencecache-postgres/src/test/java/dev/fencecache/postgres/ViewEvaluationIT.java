@@ -79,7 +79,10 @@ class ViewEvaluationIT extends ListingFixture {
 
     assertThatThrownBy(
             () -> installViews(createTierView("timed", on, "\"starts_at\": {\"<=\": \"now\"}")))
-        .hasMessageContaining("write it as an object");
+        .hasMessageContainingAll(
+            "write it as an object",
+            "or {\"channel_id\": \"product_id\", \"product_id\": \"channel_id\"}",
+            "used the second");
 
     installViews(createTierView("v", on, ""));
     installTables();

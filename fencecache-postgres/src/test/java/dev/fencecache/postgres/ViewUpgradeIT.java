@@ -55,9 +55,16 @@ class ViewUpgradeIT extends PostgresFixture {
     var installer = new Installer(connection);
     installer.runScript(installer.planUninstall(List.of(), List.of("ambiguous")));
 
-    installTables();
-
     assertEmbedsShowOwnRows("crossed", "matching");
+  }
+
+  @Test
+  void refusesUninstallThatWouldUpgradeAmbiguousEmbed() {
+    assertThatThrownBy(() -> new Installer(connection).planUninstall(List.of(), List.of("all")))
+        .hasMessageContainingAll(
+            "view=ambiguous",
+            "{\"a\": \"channel_id\", \"b\": \"product_id\"} or {\"a\": \"product_id\", \"b\": \"channel_id\"}",
+            "used the first");
   }
 
   @Test

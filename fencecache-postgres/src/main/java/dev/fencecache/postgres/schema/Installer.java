@@ -128,7 +128,12 @@ public final class Installer {
     if (definitions.equals(List.of(CachedTable.RESERVED)) && !hasUncachedPrefixes()) {
       definitions.clear();
     }
-    return planScript(catalog, definitions, List.of());
+    // This script also upgrades an older schema.
+    List<Definition> paired = pairEmbeds(definitions, List.of());
+    for (Definition view : paired) {
+      definitions.replaceAll(installed -> isReplacedBy(installed, view) ? view : installed);
+    }
+    return planScript(catalog, definitions, paired);
   }
 
   /** Plans and runs an installation. */
@@ -187,13 +192,7 @@ public final class Installer {
       }
     }
     RedefinitionCheck.checkRedefinitions(connection, catalog, requested);
-    for (Definition installed : catalog.definitions()) {
-      if (installed instanceof CachedView view
-          && view.hasUnpairedEmbed()
-          && requested.stream().noneMatch(other -> isReplacedBy(view, other))) {
-        requested.add(DefinitionCheck.inspectAgain(connection, view));
-      }
-    }
+    requested.addAll(pairEmbeds(catalog.definitions(), requested));
     if (OuterTransaction.isOpen(connection)) {
       // A migration must not break what it does not redefine.
       for (Definition altered : Migration.selectAltered(connection, catalog)) {
@@ -204,6 +203,20 @@ public final class Installer {
     }
     ViewIndexes.requireIndexes(connection, requested);
     return requested;
+  }
+
+  /** Redefines the views with unpaired embeds, other than those that {@code requested} replaces. */
+  private List<Definition> pairEmbeds(List<Definition> definitions, List<Definition> requested)
+      throws SQLException {
+    var paired = new ArrayList<Definition>();
+    for (Definition installed : definitions) {
+      if (installed instanceof CachedView view
+          && view.hasUnpairedEmbed()
+          && requested.stream().noneMatch(other -> isReplacedBy(view, other))) {
+        paired.add(DefinitionCheck.inspectAgain(connection, view));
+      }
+    }
+    return paired;
   }
 
   private String planScript(

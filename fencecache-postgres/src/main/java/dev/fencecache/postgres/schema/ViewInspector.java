@@ -18,6 +18,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -289,13 +291,23 @@ final class ViewInspector {
       return primaryKey;
     }
     throw new IllegalArgumentException(
-        "on=%s can equal key=%s or primary_key=%s; write it as an object, such as {\"%s\": \"%s\", ...}, and install the view with --views"
+        ("on=%s can equal key=%s or primary_key=%s; write it as an object, %s or %s, and install the"
+                + " view with --views; schema formats up to 5 used the %s")
             .formatted(
                 on.names(),
                 key.names(),
                 primaryKey.names(),
-                on.names().getFirst(),
-                primaryKey.names().getFirst()));
+                formatPairs(on, key),
+                formatPairs(on, primaryKey),
+                isListing ? "second" : "first"));
+  }
+
+  /** Returns the JSON object that maps the columns of {@code on} to those of {@code parent}. */
+  private static String formatPairs(KeyColumns on, KeyColumns parent) {
+    return IntStream.range(0, on.names().size())
+        .mapToObj(
+            index -> "\"%s\": \"%s\"".formatted(on.names().get(index), parent.names().get(index)))
+        .collect(Collectors.joining(", ", "{", "}"));
   }
 
   private boolean permutesPrimaryKey(List<String> columnNames) {
