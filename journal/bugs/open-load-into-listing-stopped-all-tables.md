@@ -6,4 +6,4 @@
 - **Fix:** `list_listing_changes` scans only the ranges of `list_ended_ranges`, which omit open transactions. A visibility filter would still visit the rows, and a step for each new open transaction would not help a listing that is behind.
 - **Test:** `EndedRangesIT` counts the visited index entries.
 - **Cost:** One index lookup per range. With eight listings, a round's check takes 0.09 ms of CPU as before; beside 30 open transactions it takes 0.42 to 0.54 ms instead of 0.06 to 0.08. Beside 2.1 million uncommitted changes it takes 0.4 to 0.6 ms instead of 300 to 350 (three runs each).
-- **Open:** After a rollback, one round visits the dead rows, for 0.18 s per million, and later ones take under 1 ms per million until a vacuum. An idle listing's snapshot is old, so skipping aborted ids would need the status of every id since then. `test_round_skips_changes_of_aborted_transaction` is an expected failure.
+- **Related:** [the rollback of such a load](rollback-of-load-stopped-all-tables.md).

@@ -653,6 +653,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
       replication.onRound(head, status);
       cleaner.foldFrequentKeys(sequencer.getLog());
       listingMaintainer.resumeWorkers();
+      listingMaintainer.advanceSnapshotsIfDue(catalogCache.getCatalog());
       applyDecision();
       context.execute(replication::startBarrierIfNeeded);
     }

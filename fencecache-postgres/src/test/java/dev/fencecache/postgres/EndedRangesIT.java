@@ -11,8 +11,11 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The ranges of transaction ids by which rounds and steps avoid the rows of open transactions. */
+/** The ranges of ids by which rounds and steps avoid the rows of open and aborted transactions. */
 class EndedRangesIT extends ListingFixture {
+  private static final String LOAD_SQL =
+      "INSERT INTO offer SELECT id, 1 FROM generate_series(100, 1099) id";
+
   @Test
   void coversExactlyTheIdsThatEndedInAscendingOrder() throws SQLException {
     installTable("seller");
@@ -47,7 +50,7 @@ class EndedRangesIT extends ListingFixture {
     TestOrigin origin = startPrimaryOrigin();
     awaitListings(origin);
     closeResource(origin);
-    beginTransaction("INSERT INTO offer SELECT id, 1 FROM generate_series(100, 1099) id");
+    beginTransaction(LOAD_SQL);
 
     assertThat(countVisitedChanges("fencecache.list_outdated_listings()")).isZero();
     runSql("DELETE FROM offer WHERE product_id = 1");
@@ -55,12 +58,68 @@ class EndedRangesIT extends ListingFixture {
     assertThat(countVisitedChanges("fencecache.list_listing_changes('listing:', '1:1:')")).isOne();
   }
 
+  @Test
+  void readsNoQueuedChangeOfLongTransactionThatAborted() throws Exception {
+    installViews(LISTING_VIEW);
+    TestOrigin origin = startPrimaryOrigin();
+    awaitListings(origin);
+    Connection load = beginTransaction(LOAD_SQL);
+    String listedSql =
+        "SELECT count(*) FROM fencecache.listing_progress, pg_snapshot_xip(snapshot) id WHERE id = '%s'"
+            .formatted(queryLong(load, "SELECT pg_current_xact_id()::text::bigint"));
+    TestOrigin.waitUntil(() -> queryLong(connection, listedSql) == 1);
+    closeResource(origin);
+
+    load.rollback();
+
+    assertThat(countVisitedChanges("fencecache.list_outdated_listings()")).isZero();
+  }
+
+  @Test
+  void advancesSnapshotPastNoCommittedChange() throws Exception {
+    installViews(LISTING_VIEW);
+    TestOrigin origin = startPrimaryOrigin();
+    awaitListings(origin);
+    closeResource(origin);
+    beginTransaction(LOAD_SQL + "; SELECT pg_sleep(0.6)");
+    runSql("DELETE FROM offer WHERE product_id = 1");
+
+    changeOwnSchema("SELECT fencecache.advance_listing_snapshots()");
+
+    assertThat(
+            queryLong(
+                connection,
+                "SELECT cardinality(pending_prefixes) FROM fencecache.list_outdated_listings()"))
+        .isOne();
+  }
+
+  @Test
+  void readsNoWriteOfAbortedTransactionThatPreviousBatchLists() throws SQLException {
+    installTable("offer");
+    runSql("SELECT fencecache.append_batch(0, 0)");
+    Connection load = beginTransaction(LOAD_SQL);
+    runSql("DELETE FROM offer WHERE product_id = 1");
+    runSql("SELECT fencecache.append_batch(0, 0)");
+
+    load.rollback();
+
+    assertThat(
+            countVisitedEntries(
+                "outbox_order",
+                "fencecache.list_writes((SELECT snapshot FROM fencecache.batch ORDER BY position DESC LIMIT 1), pg_current_snapshot())"))
+        .isZero();
+  }
+
   private long countVisitedChanges(String call) throws SQLException {
+    return countVisitedEntries("listing_change_order", call);
+  }
+
+  private long countVisitedEntries(String indexName, String call) throws SQLException {
     Connection session = beginTransaction("SET LOCAL enable_seqscan = off");
     Sql.runStatements(session, "SELECT * FROM " + call);
     return queryLong(
         session,
-        "SELECT pg_stat_get_xact_tuples_returned('fencecache.listing_change_order'::regclass)");
+        "SELECT pg_stat_get_xact_tuples_returned('fencecache.%s'::regclass)".formatted(indexName));
   }
 
   private static String createSnapshot(Random random) {

@@ -220,6 +220,34 @@ BEGIN
   RETURN FOUND;
 END $$;
 
+-- Gives each current listing without changes the present snapshot, as an empty step would, if its own does not
+-- list a long transaction. After a rollback, list_ended_ranges can then omit that transaction. A snapshot
+-- lists an id only once a later one has ended, so this can take two calls.
+CREATE OR REPLACE FUNCTION fencecache.advance_listing_snapshots() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  -- Without pg_read_all_stats, another role's xact_start is NULL.
+  long_ids CONSTANT xid[] := ARRAY(
+    SELECT backend_xid FROM pg_stat_get_activity(NULL)
+     WHERE datid = fencecache.get_database_id() AND backend_xid IS NOT NULL
+       AND (xact_start IS NULL OR xact_start < clock_timestamp() - interval '500 ms'));
+  progress record;
+BEGIN
+  IF long_ids = '{}' OR NOT fencecache.has_current_history() THEN
+    RETURN;
+  END IF;
+  FOR progress IN
+    SELECT p.* FROM fencecache.listing l, LATERAL (
+             SELECT * FROM fencecache.listing_progress WHERE key_prefix = l.key_prefix ORDER BY step_number DESC LIMIT 1) p
+     WHERE state = 'current' AND NOT long_ids <@ ARRAY(SELECT pg_snapshot_xip(p.snapshot)::xid)
+  LOOP
+    CONTINUE WHEN NOT pg_try_advisory_xact_lock('fencecache.listing_progress'::regclass::integer, hashtext(progress.key_prefix));
+    UPDATE fencecache.listing_progress p SET step_number = step_number + 1, snapshot = pg_current_snapshot()
+     WHERE key_prefix = progress.key_prefix AND step_number = progress.step_number
+       AND NOT EXISTS (SELECT FROM fencecache.list_listing_changes(p.key_prefix, p.snapshot) OFFSET 0);
+  END LOOP;
+  PERFORM fencecache.verify_own_writes();
+END $$;
+
 -- Takes a listing's next changes or roots, at most about chunk_size while it is behind. The same
 -- transaction then has each share applied, and calls end_listing_step. Returns no row if no step can run.
 CREATE OR REPLACE FUNCTION fencecache.begin_listing_step(prefix text, chunk_size integer)
