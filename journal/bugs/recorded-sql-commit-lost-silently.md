@@ -3,7 +3,7 @@
 - **Found by:** a tester of the core.
 - **How it showed:** a session called `recordDatabaseCommit()`, and a lagging standby was promoted. Its next read returned the old row with no `HistoryChangedException`. `observeDatabaseCommits()` had the same gap if its probe spanned the failover.
 - **Cause:** the call only counted. The deferred probe ran in the new history, and the session's floors, which preceded the commit, had survived.
-- **Fix:** both calls give the session the client's current `CommitBound`, which the next periodic probe completes with a position. A history that lacks that position counts as the loss of a floor. If no probe succeeded in time, the session continues only if restarts alone have followed. PostgreSQL counts the histories in a row that began on one timeline, and a field appended to the probe's reply carries the count.
+- **Fix:** `recordDatabaseCommit()` gives the session the client's current `CommitBound`, which the next periodic probe completes with a position. `observeDatabaseCommits()` keeps its bound for the duration of the call. A history that lacks that position counts as the loss of a floor. If no probe succeeded in time, the session continues only if restarts alone have followed. PostgreSQL counts the histories in a row that began on one timeline, and a field appended to the probe's reply carries the count.
 - **Test:** `LostSqlCommitTest`, `ProbeReplyCodecTest`, `ForkIT`.
 - **Cost:** a session that records a commit between the old primary's last probe and the new one's first gets the error, even if the commit survived. Each of the two calls takes the session's lock. Reads are unchanged.
 
@@ -17,6 +17,7 @@
 
 ## What is still not reported
 
+- A commit whose only call was an `observeDatabaseCommits()` that timed out.
 - A commit that is recorded only after the client has entered the new history.
 - A commit without a probe that is lost on the same timeline: by a crash with `synchronous_commit = off`, or by a restored copy that has every position that the client had seen.
 - A commit without a probe, while the origin or relay that answers is of a release without the count.

@@ -2,6 +2,7 @@ package dev.fencecache.client;
 
 import dev.fencecache.client.engine.ClientEngine;
 import dev.fencecache.client.engine.commit.CommitOptions;
+import dev.fencecache.client.engine.freshness.CommitBound;
 import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.SessionState;
@@ -231,6 +232,9 @@ public sealed class Session permits FenceCacheClient {
    *
    * <p>Call it on the session of the user who wrote. On a client's default session it delays the
    * next reads of every thread that uses that session.
+   *
+   * <p>If a failover precedes the probe, only this call fails with {@link HistoryChangedException}.
+   * After any failure, the session does not cover those writes or report their loss.
    */
   public void observeDatabaseCommits() {
     observeDatabaseCommits(ReadOptions.defaults());
@@ -436,9 +440,30 @@ public sealed class Session permits FenceCacheClient {
   private ClientFuture<Void> startObservation(long timeoutNanos) {
     Session session = selectSession();
     var future = session.new ResultFuture<LogPosition, Void>(guard, position -> null);
-    // The probe itself can span a failover.
-    engine.recordCommit(session.state);
-    session.observeCommits(List.of(), timeoutNanos, future);
+    // The probe can span a failover. The call owns the bound, so its failure leaves no state.
+    CommitBound bound = engine.getCommitBound();
+    session.observeCommits(
+        List.of(),
+        timeoutNanos,
+        new ResultCallback<>() {
+          @Override
+          public void onResult(LogPosition result) {
+            if (!bound.mayBeLost(engine.getLineage())) {
+              future.onResult(result);
+            } else if (!future.isDone()) {
+              session.state.notifyLossListener();
+              future.completeExceptionally(
+                  new HistoryChangedException(
+                      "the database moved to history_id=%d before the probe, and may have lost the commits that preceded this call. The session continues"
+                          .formatted(result.historyId())));
+            }
+          }
+
+          @Override
+          public void onFailure(FenceCacheException error) {
+            future.onFailure(error);
+          }
+        });
     return guard.enforceTimeout("observeDatabaseCommits", future, timeoutNanos, null);
   }
 

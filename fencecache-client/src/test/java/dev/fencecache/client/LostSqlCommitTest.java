@@ -2,8 +2,12 @@ package dev.fencecache.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.client.exception.FreshnessUnprovenException;
 import dev.fencecache.client.exception.HistoryChangedException;
+import dev.fencecache.core.cluster.Role;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +59,48 @@ class LostSqlCommitTest {
   }
 
   @Test
+  void failsOnlyObservationThatSpansFailover() {
+    var listenerCallCount = new AtomicInteger();
+    FenceCacheClient client =
+        cluster.startClient(
+            FenceCacheClient.builder()
+                .historyChangeListener(each -> listenerCallCount.incrementAndGet()));
+    database.forkHistory(commitPosition, /* isRestart= */ false);
+    database.putRow("a", "newer");
+
+    assertThat(cluster.awaitFailure(client.observeDatabaseCommitsAsync()))
+        .isInstanceOfSatisfying(
+            HistoryChangedException.class, error -> assertThat(error.isRetrySafe()).isTrue());
+    assertThat(listenerCallCount).hasValue(1);
+    assertThat(cluster.readText(client, "a")).isEqualTo("newer");
+    cluster.awaitResult(client.observeDatabaseCommitsAsync());
+  }
+
+  @Test
+  void continuesAfterCancelledObservationAndFailover() {
+    session.observeDatabaseCommitsAsync().cancel(false);
+    forkHistory(commitPosition, /* isRestart= */ false);
+
+    assertThat(cluster.readText(session, "a")).isEqualTo("new");
+  }
+
+  @Test
+  void continuesAfterFailedObservationAndFailover() {
+    assertObservationFailsUntilFailover(commitPosition);
+
+    assertThat(cluster.readText(session, "a")).isEqualTo("new");
+  }
+
+  @Test
+  void reportsLostCommitAfterFailedObservation() {
+    session.recordDatabaseCommit();
+    assertObservationFailsUntilFailover(oldPosition);
+
+    assertReadReportsLoss();
+    assertReadReportsLoss();
+  }
+
+  @Test
   void continuesAfterRestartsThatPrecedeEveryProbe() {
     session.recordDatabaseCommit();
     forkHistory(commitPosition, /* isRestart= */ true);
@@ -94,6 +140,15 @@ class LostSqlCommitTest {
   private void forkHistory(long fork, boolean isRestart) {
     database.forkHistory(fork, isRestart);
     cluster.advanceMillis(1000);
+  }
+
+  private void assertObservationFailsUntilFailover(long fork) {
+    List<FakeNode> nodes = cluster.listNodes(Role.values());
+    nodes.forEach(node -> node.replyFilter = reply -> null);
+    assertThat(cluster.awaitFailure(session.observeDatabaseCommitsAsync()))
+        .isInstanceOf(FreshnessUnprovenException.class);
+    nodes.forEach(node -> node.replyFilter = reply -> reply);
+    forkHistory(fork, /* isRestart= */ false);
   }
 
   private void assertReadReportsLoss() {

@@ -4,6 +4,7 @@ import dev.fencecache.client.engine.commit.CommitOperation;
 import dev.fencecache.client.engine.commit.CommitOptions;
 import dev.fencecache.client.engine.commit.CommitOrder;
 import dev.fencecache.client.engine.commit.PermitOperation;
+import dev.fencecache.client.engine.freshness.CommitBound;
 import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.FreshnessRule;
 import dev.fencecache.client.engine.freshness.Prober;
@@ -342,6 +343,11 @@ public final class ClientEngine {
   /** Delivers the result of a probe that is sent after this call. */
   public void probe(ResultCallback<LogPosition> callback) {
     observeCommits(openSession(), callback);
+  }
+
+  /** Returns the bound of the commits that precede this call. Does no I/O. */
+  public CommitBound getCommitBound() {
+    return prober.getCommitBound();
   }
 
   /** Makes the session report the loss of a commit that precedes this call. Does no I/O. */

@@ -26,7 +26,7 @@ public final class CommitBound {
   }
 
   /** Returns whether the history of {@code lineage} can lack one of the commits. */
-  synchronized boolean mayBeLost(Lineage lineage) {
+  public synchronized boolean mayBeLost(Lineage lineage) {
     return historyId != LogPosition.NO_HISTORY
         && !(lineage.containsPosition(new LogPosition(historyId, position))
             && (probed || lineage.isSameServer(historyId)));

@@ -239,13 +239,19 @@ public final class SessionState {
     } finally {
       lock.unlockWrite(stamp);
     }
-    Runnable listener = lossListener;
-    if (listener == null) {
+    if (lossListener == null) {
       acknowledgeHistoryChange();
-    } else {
+    }
+    notifyLossListener();
+    return true;
+  }
+
+  /** Runs the listener of {@link #requireAcknowledgement}, if any. Call it on the event loop. */
+  public void notifyLossListener() {
+    Runnable listener = lossListener;
+    if (listener != null) {
       listener.run();
     }
-    return true;
   }
 
   /** Discards the floors if a call has failed for their loss, and returns whether it did. */
