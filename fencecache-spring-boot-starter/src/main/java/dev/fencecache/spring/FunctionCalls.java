@@ -10,26 +10,28 @@ final class FunctionCalls {
   private static final Pattern NAME =
       Pattern.compile("(\\.\\s*+)?\\b([\\w$]++\"?)\\s*+\\(", Pattern.UNICODE_CHARACTER_CLASS);
 
-  /** Keywords, types, and the built-in functions of PostgreSQL that ORMs and queries often use. */
+  /**
+   * Keywords, types, and the built-in functions of PostgreSQL that ORMs and queries often use. An
+   * application can overload a name, so verbs such as {@code sign} and {@code replace} are omitted.
+   */
   private static final Set<String> READ_ONLY_NAMES =
       Set.of(
           """
           all and any array as asymmetric between by case cube distinct else escape except exists
           fetch filter first from group grouping having ilike in intersect is join lateral like limit
-          materialized next not offset on or over rollup row select sets some symmetric then to union
+          materialized not offset on or over rollup row select sets some symmetric then to union
           using values when where zone
           bit char character decimal float interval numeric time timestamp timestamptz varchar varying
           cast coalesce greatest least nullif
           array_agg avg bool_and bool_or count every max min mode percentile_cont percentile_disc
           stddev stddev_pop stddev_samp string_agg sum var_pop var_samp variance
-          cume_dist dense_rank first_value lag last_value lead nth_value ntile percent_rank rank
-          row_number
-          abs acos asin atan atan2 cbrt ceil ceiling cos degrees div exp floor ln log log10 mod pi
-          pow power radians random round sign sin sqrt tan trunc width_bucket
-          ascii btrim char_length character_length chr concat concat_ws decode encode format initcap
+          cume_dist dense_rank first_value lag last_value lead nth_value ntile percent_rank row_number
+          abs acos asin atan atan2 cbrt ceil ceiling cos degrees div exp floor ln log10 mod pi
+          pow power radians random round sin sqrt tan trunc width_bucket
+          ascii btrim char_length character_length chr concat concat_ws initcap
           left length lower lpad ltrim md5 octet_length overlay position regexp_like regexp_match
-          regexp_matches regexp_replace regexp_split_to_array repeat replace reverse right rpad rtrim
-          split_part starts_with strpos substr substring translate trim upper
+          regexp_matches regexp_replace regexp_split_to_array right rpad rtrim
+          split_part starts_with strpos substr substring trim upper
           age clock_timestamp current_time current_timestamp date date_bin date_part date_trunc
           extract localtime localtimestamp make_date make_interval make_time make_timestamp now
           timezone to_char to_date to_number to_timestamp

@@ -25,6 +25,14 @@ class RecordingConnectionTest {
     "true, select count(id) from product where title like (?||?) limit (1), 0",
     "true, SELECT ROUND(price) FROM product WHERE extract(year FROM now()) BETWEEN (1) AND (2), 0",
     "true, SELECT round(raise_price(1)), 1",
+    "true, 'SELECT sign(?, ?)', 1",
+    "true, SELECT log(?), 1",
+    "true, SELECT reverse(?), 1",
+    "true, 'SELECT replace(?, ?, ?)', 1",
+    "true, 'SELECT translate(?, ?)', 1",
+    "true, SELECT rank(?), 1",
+    "true, SELECT repeat(?), 1",
+    "true, SELECT next(?), 1",
     "true, SELECT shop.count(1), 1",
     "true, SELECT \"Count\"(1), 1"
   })
