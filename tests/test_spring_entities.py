@@ -34,6 +34,10 @@ INSERT INTO product VALUES
    gen_random_uuid(), 'file:/a', 'en', 'JPY', 1, 'UTC', 'A', 'A', '-90 minutes', '{"",NULL}', '{}', '{}',
    '1969-12-31 23:59:59.5Z', '2027-03-14 02:30', '1900-01-01', '23:59:59.123456', '', '', 'bob', 0);
 INSERT INTO product (id) VALUES (3)"""
+EDGE_COLUMNS_SQL = """
+ALTER TABLE product
+  ADD padded_grade char(8) DEFAULT 'B', ADD json_null jsonb NOT NULL DEFAULT 'null',
+  ADD json_string jsonb DEFAULT '"red"', ADD founded_at timestamptz DEFAULT '0001-01-01 00:00Z'"""
 VIEWS = {
     "seller": {"table": "seller"},
     "page": {
@@ -45,7 +49,7 @@ ZONE_DEPENDENT_TYPES = {
     "Calendars": "hibernate.jdbc.time_zone", "OffsetTimes": "default_storage", "ZonedTimes": "default_storage"}
 SUPPORTED_TYPES = [
     "ScalarTypes", "OtherColumnTypes", "JsonObject", "Instants", "SqlDates", "ColumnNames", "JacksonAnnotations",
-    "PropertyAccess", "WriteAnnotations", "CompositeKey", "Associations"]
+    "PropertyAccess", "WriteAnnotations", "CompositeKey", "Associations", "EdgeValues"]
 REFUSED_TYPES = {
     "SoftDeleted": "annotations.SoftDelete", "Restricted": "annotations.SQLRestriction",
     "Filtered": "annotations.Filter", "Item": "another entity extends it", "Book": "it extends entity=",
@@ -54,7 +58,9 @@ REFUSED_TYPES = {
     "InheritedOverride": "persistence.AttributeOverride", "Computed": "annotations.Formula",
     "Transformed": "annotations.ColumnTransformer", "OffsetColumn": "annotations.TimeZone",
     "JsonText": "JSON of type=", "Bytes": "type=byte[]", "BooleanText": "does not fit its type",
-    "LocalTimeOfInstant": "has an offset", "IgnoredAssociation": "lacks columns=[reviews]"}
+    "LocalTimeOfInstant": "has an offset", "IgnoredAssociation": "lacks columns=[reviews]",
+    "DeclaredJsonString": "columnDefinition=jsonb", "JulianDate": "Julian", "JulianInstant": "Julian",
+    "InstantOfLocalTime": "could not be parsed", "SoftDeletedPage": "annotations.SoftDelete"}
 
 
 @pytest.mark.parametrize("boot_version", [3, 4])
@@ -79,12 +85,13 @@ def test_entity_follows_settings_of_hibernate_or_is_refused(
         assert_refused(browser, ZONE_DEPENDENT_TYPES)
 
 
-@expect_failure("a value has no column types, so a timestamp looks like text")
-def test_text_of_timestamp_equals_that_of_hibernate_or_is_refused(
-    directory: Path, database: Database, cluster: Cluster
+@expect_failure("a value has no column types, so a timestamp or JSON string looks like text, and JSON's null like NULL")
+@pytest.mark.parametrize("type_name", ["TimestampText", "JsonString", "NullableJsonNode"])
+def test_ambiguous_value_equals_that_of_hibernate_or_is_refused(
+    directory: Path, database: Database, cluster: Cluster, type_name: str
 ) -> None:
     with run_entity_shop(directory, database, cluster, boot_version=3) as browser:
-        result = compare_entity(browser, "TimestampText", 1)
+        result = compare_entity(browser, type_name, 1)
 
     assert "refusal" in result or result["actual"] == result["expected"]
 
@@ -94,6 +101,7 @@ def run_entity_shop(
     directory: Path, database: Database, cluster: Cluster, boot_version: int, *options: str
 ) -> Iterator[Browser]:
     database.run_sql(SCHEMA_SQL)
+    database.run_sql(EDGE_COLUMNS_SQL)
     views_file = directory / "views.json"
     views_file.write_text(json.dumps({"views": VIEWS}))
     cluster.run_command("postgres", "install", "--url", database.url, "--views", str(views_file))

@@ -1,6 +1,7 @@
 package entities;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.databind.JsonNode;
 import jakarta.persistence.*;
 import java.time.*;
 import java.util.List;
@@ -76,6 +77,24 @@ class OverridingBase extends Priced {}
 @Entity @Table(name = "product") class BooleanText extends Identified<Long> { String deleted; }
 
 @Entity @Table(name = "product") class TimestampText extends Identified<Long> { String publishedAt; }
+
+@Entity @Table(name = "product") class JsonString extends Identified<Long> { String jsonString; }
+
+@Entity @Table(name = "product") class DeclaredJsonString extends Identified<Long> {
+  @Column(columnDefinition = "jsonb") String jsonString;
+}
+
+@Entity @Table(name = "product") class NullableJsonNode extends Identified<Long> {
+  @JdbcTypeCode(SqlTypes.JSON) JsonNode jsonNull;
+}
+
+@Entity @Table(name = "product") class JulianDate extends Identified<Long> { java.util.Date foundedAt; }
+
+@Entity @Table(name = "product") class JulianInstant extends Identified<Long> { Instant foundedAt; }
+
+@Entity @Table(name = "product") class InstantOfLocalTime extends Identified<Long> { Instant saleEnd; }
+
+class SoftDeletedPage extends SoftDeleted {}
 
 @Entity @Table(name = "product") class LocalTimeOfInstant extends Identified<Long> { LocalDateTime publishedAt; }
 

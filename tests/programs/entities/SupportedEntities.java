@@ -1,6 +1,7 @@
 package entities;
 
 import com.fasterxml.jackson.annotation.*;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import jakarta.persistence.*;
 import java.math.*;
@@ -63,6 +64,11 @@ class Attributes { public String colorName; public String color_name; public dou
 
 @Entity @Table(name = "product") class JsonObject extends Identified<Long> {
   @JdbcTypeCode(SqlTypes.JSON) Attributes attributes;
+}
+
+@Entity @Table(name = "product") class EdgeValues extends Identified<Long> {
+  @Enumerated(EnumType.STRING) Grade paddedGrade;
+  @JdbcTypeCode(SqlTypes.JSON) @Column(nullable = false) JsonNode jsonNull;
 }
 
 @Entity @Table(name = "product") class Instants extends Identified<Long> {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
@@ -18,18 +19,21 @@ import java.lang.reflect.Executable;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
+import org.springframework.core.annotation.AnnotationUtils;
 import org.springframework.util.ReflectionUtils;
 import org.springframework.util.StringUtils;
 
 /**
  * Fills {@code addressLine1} also from a column {@code address_line_1} or {@code "addressLine1"},
  * unless an annotation names the property's columns. Jackson expects only {@code address_line1}.
- * Hides the annotations of a JPA class, which could replace its {@link EntityDeserializer}.
+ * JPA's {@code @Column} names a column also in a record or a plain class. Hides the annotations of
+ * a JPA class, which could replace its {@link EntityDeserializer}.
  */
 final class ColumnAliasIntrospector extends JacksonAnnotationIntrospector {
   private static final Pattern DIGIT_SEPARATOR = Pattern.compile("(?<=[a-z])_(?=[0-9])");
@@ -93,13 +97,54 @@ final class ColumnAliasIntrospector extends JacksonAnnotationIntrospector {
   @Override
   protected <A extends Annotation> @Nullable A _findAnnotation(Annotated element, Class<A> type) {
     return element instanceof AnnotatedClass
-            && EntityDeserializer.isPersistentClass(element.getRawType())
+            && EntityDeserializer.findPersistentClass(element.getRawType()) != null
         ? null
         : super._findAnnotation(element, type);
   }
 
   @Override
+  public @Nullable PropertyName findNameForDeserialization(Annotated member) {
+    List<PropertyName> columnNames = listJpaColumnNames(member);
+    return columnNames.isEmpty() ? super.findNameForDeserialization(member) : columnNames.get(0);
+  }
+
+  /** A getter's name also applies to its field and setter. */
+  @Override
+  public @Nullable PropertyName findNameForSerialization(Annotated member) {
+    List<PropertyName> columnNames = listJpaColumnNames(member);
+    return columnNames.isEmpty() ? super.findNameForSerialization(member) : columnNames.get(0);
+  }
+
+  /**
+   * Returns the names that {@code @Column} can give the column: by Spring Boot's naming strategy,
+   * and then by JPA's. Reads the annotation by name, because JPA need not be on the class path.
+   */
+  private static List<PropertyName> listJpaColumnNames(Annotated element) {
+    if (element instanceof AnnotatedMember member && member.getAllAnnotations() != null) {
+      for (Annotation annotation : member.getAllAnnotations().annotations()) {
+        if (annotation.annotationType().getName().equals("jakarta.persistence.Column")
+            && AnnotationUtils.getValue(annotation, "name") instanceof String name
+            && !name.isEmpty()) {
+          Stream<String> names =
+              EntityMapping.isQuoted(name)
+                  ? Stream.of(name.substring(1, name.length() - 1))
+                  : Stream.of(EntityMapping.toSnakeCase(name), name.toLowerCase(Locale.ROOT), name);
+          return names.distinct().map(PropertyName::construct).toList();
+        }
+      }
+    }
+    return List.of();
+  }
+
+  @Override
   public @Nullable List<PropertyName> findPropertyAliases(Annotated member) {
+    List<PropertyName> columnNames = listJpaColumnNames(member);
+    if (!columnNames.isEmpty()) {
+      return columnNames.stream()
+          .skip(1)
+          .filter(alias -> !shadowedAliases.contains(alias.getSimpleName()))
+          .toList();
+    }
     PropertyName explicitName = findNameForDeserialization(member);
     if (member.hasAnnotation(JsonAlias.class)
         || (explicitName != null && explicitName.hasSimpleName())) {

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
+import jakarta.persistence.Column;
 import jakarta.persistence.Embeddable;
 import java.io.IOException;
 import java.lang.reflect.Array;
@@ -33,6 +34,7 @@ import java.util.Set;
 import java.util.TimeZone;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.hibernate.type.SqlTypes;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +97,10 @@ final class ColumnDecoders {
           SqlTypes.UUID,
           SqlTypes.VARCHAR);
 
+  /** The SQL types whose JSON can be a string other than JDBC's text. */
+  private static final Pattern REFORMATTED_COLUMN_TYPE =
+      Pattern.compile("\\s*(jsonb?|interval|timestamp(tz)?)\\b", Pattern.CASE_INSENSITIVE);
+
   /** Configured like Hibernate's default mapper for JSON columns. */
   private static final ObjectMapper JSON_MAPPER = new ObjectMapper().findAndRegisterModules();
 
@@ -119,6 +125,13 @@ final class ColumnDecoders {
       } else if (!PLAIN_TYPE_CODES.contains(typeCode)) {
         throw new IllegalArgumentException("JdbcTypeCode=" + typeCode + " is not supported");
       }
+    }
+    Column column = attribute.element().getAnnotation(Column.class);
+    if (column != null
+        && (type.hasRawClass(String.class) || type.hasRawClass(char[].class))
+        && REFORMATTED_COLUMN_TYPE.matcher(column.columnDefinition()).lookingAt()) {
+      throw new IllegalArgumentException(
+          "the value lacks the text of columnDefinition=" + column.columnDefinition());
     }
     // Hibernate stores arrays of bytes and characters as one value.
     boolean hasElements =
@@ -217,7 +230,7 @@ final class ColumnDecoders {
     return parser;
   }
 
-  /** A column has either names or ordinals, and no name is a number. */
+  /** A column has either names or ordinals, and no name is a number. A char(n) pads its name. */
   private static Function<String, Object> createEnumParser(Class<?> type) {
     Stream.of(type.getDeclaredFields()).forEach(JpaAnnotations::checkElement);
     var constants = new HashMap<String, Object>();
@@ -227,7 +240,7 @@ final class ColumnDecoders {
       constants.put(Integer.toString(ordinal), values[ordinal]);
     }
     return text -> {
-      Object constant = constants.get(text);
+      Object constant = constants.get(text.trim());
       if (constant == null) {
         throw new IllegalArgumentException("the value is no constant of enum=" + type.getName());
       }

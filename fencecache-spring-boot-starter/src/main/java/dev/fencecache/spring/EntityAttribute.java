@@ -70,6 +70,21 @@ record EntityAttribute(
         .toList();
   }
 
+  /** Returns the fields that {@code type} adds to its superclass {@code entityClass}. */
+  static List<EntityAttribute> listSubclassFields(JavaType type, Class<?> entityClass) {
+    var attributes = new ArrayList<EntityAttribute>();
+    for (Class<?> owner = type.getRawClass(); owner != entityClass; owner = owner.getSuperclass()) {
+      JpaAnnotations.checkSubclass(owner);
+      for (Field field : owner.getDeclaredFields()) {
+        if (isPersistent(field)) {
+          field.setAccessible(true);
+          attributes.add(createForField(field, type.findSuperType(owner)));
+        }
+      }
+    }
+    return attributes;
+  }
+
   private static <T extends Member & AnnotatedElement> boolean isPersistent(T member) {
     return (member.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0
         && !member.isSynthetic()

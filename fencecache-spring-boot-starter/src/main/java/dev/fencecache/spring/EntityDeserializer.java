@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.module.SimpleDeserializers;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
@@ -29,7 +30,7 @@ final class EntityDeserializer extends JsonDeserializer<Object> {
           "jakarta.persistence.MappedSuperclass",
           "jakarta.persistence.Embeddable");
 
-  /** Selects this deserializer for each JPA class. */
+  /** Selects this deserializer for each JPA class and its subclasses. */
   static final class Factory extends SimpleDeserializers {
     private final transient ApplicationContext application;
     private final transient AutoAppliedConverters converters;
@@ -42,7 +43,14 @@ final class EntityDeserializer extends JsonDeserializer<Object> {
     @Override
     public @Nullable JsonDeserializer<?> findBeanDeserializer(
         JavaType type, DeserializationConfig config, BeanDescription description) {
-      return isPersistentClass(type.getRawClass()) ? new EntityDeserializer(type, this) : null;
+      if (findPersistentClass(type.getRawClass()) != null) {
+        return new EntityDeserializer(type, this);
+      }
+      // Jackson would ignore a mapping such as @Convert.
+      AnnotatedClass members = description.getClassInfo();
+      members.fields().forEach(field -> JpaAnnotations.checkElement(field.getAnnotated()));
+      members.memberMethods().forEach(method -> JpaAnnotations.checkElement(method.getAnnotated()));
+      return null;
     }
   }
 
@@ -61,6 +69,13 @@ final class EntityDeserializer extends JsonDeserializer<Object> {
     return !type.isRecord()
         && Stream.of(type.getAnnotations())
             .anyMatch(each -> CLASS_ANNOTATIONS.contains(each.annotationType().getName()));
+  }
+
+  /** Returns the first JPA class among {@code type} and its superclasses. */
+  static @Nullable Class<?> findPersistentClass(@Nullable Class<?> type) {
+    return type == null || isPersistentClass(type)
+        ? type
+        : findPersistentClass(type.getSuperclass());
   }
 
   @Override

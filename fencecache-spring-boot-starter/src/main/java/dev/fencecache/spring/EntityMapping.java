@@ -3,6 +3,8 @@ package dev.fencecache.spring;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import jakarta.persistence.Column;
 import jakarta.persistence.ElementCollection;
@@ -21,6 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -56,7 +60,8 @@ final class EntityMapping {
 
   EntityMapping(JavaType type, ApplicationContext context, AutoAppliedConverters converters)
       throws NoSuchMethodException {
-    Class<?> entityClass = type.getRawClass();
+    Class<?> entityClass =
+        Objects.requireNonNull(EntityDeserializer.findPersistentClass(type.getRawClass()));
     this.converters = converters;
     hibernateEntity =
         ClassUtils.isPresent("org.hibernate.SessionFactory", getClass().getClassLoader())
@@ -68,7 +73,7 @@ final class EntityMapping {
     if (hibernateEntity != null && hibernateEntity.hasSubclasses()) {
       throw new IllegalArgumentException("another entity extends it");
     }
-    constructor = ReflectionUtils.accessibleConstructor(entityClass);
+    constructor = ReflectionUtils.accessibleConstructor(type.getRawClass());
     for (EntityAttribute attribute : EntityAttribute.listAttributes(type)) {
       try {
         JpaAnnotations.checkElement(attribute.element());
@@ -76,6 +81,9 @@ final class EntityMapping {
       } catch (IllegalArgumentException e) {
         throw describeFailure(attribute, e);
       }
+    }
+    for (EntityAttribute field : EntityAttribute.listSubclassFields(type, entityClass)) {
+      bindings.add(bindSubclassField(field));
     }
     columnNames = bindings.stream().map(Binding::columnName).collect(Collectors.toSet());
   }
@@ -102,11 +110,28 @@ final class EntityMapping {
     return new Binding(attribute, toSnakeCase(name), listAliases(name), decoder);
   }
 
+  /** Hibernate does not know the field, so Jackson decodes its value. */
+  private static Binding bindSubclassField(EntityAttribute field) {
+    if (field.type().hasRawClass(Optional.class)) {
+      throw new IllegalArgumentException("field=" + field.name() + " must not be an Optional");
+    }
+    return createBinding(
+        field,
+        (parser, context) -> context.readValue(new SignedByteParser(parser), field.type()),
+        /* hibernateEntity= */ null);
+  }
+
   private Binding bindColumn(EntityAttribute attribute) {
     if (attribute.type().getRawClass().isAnnotationPresent(Embeddable.class)) {
       throw new IllegalArgumentException("an embedded type is not supported");
     }
-    ColumnDecoders.Decoder decoder = createDecoder(attribute);
+    return createBinding(attribute, createDecoder(attribute), hibernateEntity);
+  }
+
+  private static Binding createBinding(
+      EntityAttribute attribute,
+      ColumnDecoders.Decoder decoder,
+      @Nullable HibernateEntity hibernateEntity) {
     Column column = attribute.element().getAnnotation(Column.class);
     String name = column == null || column.name().isEmpty() ? attribute.name() : column.name();
     var aliases = new ArrayList<>(isQuoted(name) ? List.of() : listAliases(name));
@@ -140,12 +165,12 @@ final class EntityMapping {
     return ColumnAliasIntrospector.listAliases(name, /* needsColumnAlias= */ true).toList();
   }
 
-  private static boolean isQuoted(String identifier) {
+  static boolean isQuoted(String identifier) {
     return identifier.matches("[\"`].+[\"`]");
   }
 
   /** Spring Boot's default naming strategy. It turns {@code imageURL} into {@code imageurl}. */
-  private static String toSnakeCase(String name) {
+  static String toSnakeCase(String name) {
     return name.replaceAll("(?<=[\\p{Ll}\\d])(?=\\p{Lu}[\\p{Ll}\\d])", "_")
         .toLowerCase(Locale.ROOT);
   }
@@ -206,7 +231,13 @@ final class EntityMapping {
     } else if (binding.attribute().type().isPrimitive()) {
       throw new IllegalArgumentException("a primitive type cannot be null");
     }
-    return null;
+    return isJsonNull(binding.attribute()) ? NullNode.getInstance() : null;
+  }
+
+  /** A value spells SQL's NULL like JSON's null, so only a NOT NULL column proves the latter. */
+  private static boolean isJsonNull(EntityAttribute attribute) {
+    Column column = attribute.element().getAnnotation(Column.class);
+    return attribute.type().hasRawClass(JsonNode.class) && column != null && !column.nullable();
   }
 
   private static IllegalArgumentException describeFailure(

@@ -1,13 +1,17 @@
 package dev.fencecache.spring;
 
 import jakarta.persistence.Access;
+import jakarta.persistence.Column;
 import jakarta.persistence.Entity;
 import jakarta.persistence.EntityListeners;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Field;
 import java.lang.reflect.Member;
+import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.springframework.util.ReflectionUtils;
 
@@ -16,6 +20,7 @@ import org.springframework.util.ReflectionUtils;
  * returns, so it causes an {@link IllegalArgumentException}.
  */
 final class JpaAnnotations {
+  private static final String JACKSON_PREFIX = "com.fasterxml.jackson.";
   private static final List<String> PACKAGE_PREFIXES =
       List.of("jakarta.persistence.", "org.hibernate.annotations.", "org.eclipse.persistence.");
 
@@ -69,6 +74,29 @@ final class JpaAnnotations {
           .flatMap(Stream::of)
           .anyMatch(member -> member.isAnnotationPresent(Access.class))) {
         throw new IllegalArgumentException("annotation=Access is supported only on a class");
+      }
+    }
+  }
+
+  /** Checks a plain subclass of a JPA class, whose fields are set without their accessors. */
+  static void checkSubclass(Class<?> type) {
+    for (Field field : type.getDeclaredFields()) {
+      checkElement(field);
+      requireNoAnnotation(field, name -> name.startsWith(JACKSON_PREFIX));
+    }
+    for (Method method : type.getDeclaredMethods()) {
+      requireNoAnnotation(
+          method, name -> name.startsWith(JACKSON_PREFIX) || name.equals(Column.class.getName()));
+    }
+  }
+
+  private static <T extends Member & AnnotatedElement> void requireNoAnnotation(
+      T member, Predicate<String> isRefusedName) {
+    for (Annotation annotation : member.getDeclaredAnnotations()) {
+      String name = annotation.annotationType().getName();
+      if (isRefusedName.test(name)) {
+        throw new IllegalArgumentException(
+            "annotation=%s of %s is not supported in a subclass".formatted(name, member.getName()));
       }
     }
   }

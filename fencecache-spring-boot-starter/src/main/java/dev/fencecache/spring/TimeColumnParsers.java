@@ -34,11 +34,14 @@ final class TimeColumnParsers {
   private static final String STORAGE_SETTING = "hibernate.timezone.default_storage";
   private static final Set<String> UTC_STORAGE_TYPES = Set.of("DEFAULT", "NATIVE", "NORMALIZE_UTC");
 
+  /** The Gregorian calendar has begun in every time zone. */
+  private static final Instant MIN_GREGORIAN_INSTANT = Instant.parse("1582-10-16T00:00:00Z");
+
   private final boolean usesDefaultZone;
   private final boolean returnsUtcOffset;
   private final Map<Class<?>, Function<String, Object>> parsers =
       Map.ofEntries(
-          entry(Instant.class, text -> OffsetDateTime.parse(text).toInstant()),
+          entry(Instant.class, text -> requireGregorian(OffsetDateTime.parse(text)).toInstant()),
           entry(OffsetDateTime.class, this::parseOffsetDateTime),
           entry(ZonedDateTime.class, text -> parseOffsetDateTime(text).toZonedDateTime()),
           entry(LocalDateTime.class, this::parseLocalDateTime),
@@ -79,13 +82,20 @@ final class TimeColumnParsers {
     if (!returnsUtcOffset) {
       throw new IllegalArgumentException(STORAGE_SETTING + " changes its offset");
     }
-    return OffsetDateTime.parse(text);
+    return requireGregorian(OffsetDateTime.parse(text));
+  }
+
+  private static OffsetDateTime requireGregorian(OffsetDateTime time) {
+    if (time.toInstant().isBefore(MIN_GREGORIAN_INSTANT)) {
+      throw new IllegalArgumentException("JDBC would read the value in the Julian calendar");
+    }
+    return time;
   }
 
   private Timestamp parseTimestamp(String text) {
     TemporalAccessor time = JdbcTimeModule.FORMAT.parse(text);
     return time.isSupported(ChronoField.OFFSET_SECONDS)
-        ? Timestamp.from(Instant.from(time))
+        ? Timestamp.from(requireGregorian(OffsetDateTime.from(time)).toInstant())
         : Timestamp.valueOf(parseLocalDateTime(text));
   }
 
