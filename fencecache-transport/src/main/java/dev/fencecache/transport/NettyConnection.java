@@ -87,9 +87,13 @@ final class NettyConnection implements Connection {
   @Override
   public void sendHit(BorrowedHit hit) {
     if (!closed) {
-      sendQueue.addHit(hit);
-      turnHitBytes += ReadCodec.HIT_HEADER_BYTES + hit.valueBytes();
-      completeSend();
+      try {
+        sendQueue.addHit(hit);
+        turnHitBytes += ReadCodec.HIT_HEADER_BYTES + hit.valueBytes();
+        completeSend();
+      } catch (OutOfMemoryError e) {
+        handleFailure(e);
+      }
     }
   }
 

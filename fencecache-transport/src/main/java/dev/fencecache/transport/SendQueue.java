@@ -9,6 +9,7 @@ import dev.fencecache.core.runtime.NodeContext;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,8 @@ final class SendQueue {
    */
   private static final int MAX_CHUNK_BYTES = 112 * 1024;
 
-  private record Chunk(ByteBuf frames, boolean sliced, long dueNanos) {}
+  /** {@code isFrameIncomplete} means that the next chunk continues the last frame. */
+  private record Chunk(ByteBuf frames, boolean isFrameIncomplete, long dueNanos) {}
 
   private final NodeContext context;
   private final MessageCodec codec;
@@ -59,17 +61,28 @@ final class SendQueue {
       chunk.writerIndex(startIndex);
       throw e;
     }
-    completeFrame(chunk, chunk.writerIndex() - startIndex, false);
+    completeFrame(chunk, chunk.writerIndex() - startIndex);
   }
 
+  /** Appends a frame. If it throws, the queue can end within that frame and must be discarded. */
   void addHit(BorrowedHit hit) {
     int length = ReadCodec.HIT_HEADER_BYTES + hit.valueBytes();
-    ByteBuf chunk = reserveBytes(Integer.BYTES + length);
+    int sliceBytes = Math.min(hit.valueBytes(), MAX_CHUNK_BYTES);
+    ByteBuf chunk = reserveBytes(Integer.BYTES + ReadCodec.HIT_HEADER_BYTES + sliceBytes);
     ReadCodec.writeHitHeader(chunk.writeInt(length), hit);
-    if (hit.storage() != null) {
-      chunk.writeBytes(hit.storage().slice(hit.valueOffset(), hit.valueBytes()));
+    ByteBuffer storage = hit.storage();
+    if (storage != null) {
+      chunk.writeBytes(storage.slice(hit.valueOffset(), sliceBytes));
+      // Each slice has its own buffer. A shared one would stay allocated until its last slice is
+      // sent, while the buffer limit counts only the unsent slices.
+      for (int offset = sliceBytes; offset < hit.valueBytes(); offset += sliceBytes) {
+        sealChunk(true);
+        sliceBytes = Math.min(hit.valueBytes() - offset, MAX_CHUNK_BYTES);
+        chunk = reserveBytes(sliceBytes);
+        chunk.writeBytes(storage.slice(hit.valueOffset() + offset, sliceBytes));
+      }
     }
-    completeFrame(chunk, Integer.BYTES + length, length > MAX_CHUNK_BYTES);
+    completeFrame(chunk, Integer.BYTES + length);
   }
 
   /**
@@ -83,14 +96,10 @@ final class SendQueue {
       if (waitNanos > 0) {
         return waitNanos;
       }
-      boolean partial = chunk.sliced() && chunk.frames().readableBytes() > MAX_CHUNK_BYTES;
-      ByteBuf frames =
-          partial
-              ? chunk.frames().readRetainedSlice(MAX_CHUNK_BYTES)
-              : sealedChunks.remove().frames();
-      byteCount -= frames.readableBytes();
-      channel.writeAndFlush(frames, channel.voidPromise());
-      if (partial) {
+      sealedChunks.remove();
+      byteCount -= chunk.frames().readableBytes();
+      channel.writeAndFlush(chunk.frames(), channel.voidPromise());
+      if (chunk.isFrameIncomplete()) {
         return 1;
       }
     }
@@ -111,17 +120,18 @@ final class SendQueue {
     return openChunk.ensureWritable(length);
   }
 
-  private void completeFrame(ByteBuf chunk, int frameBytes, boolean sliced) {
+  private void completeFrame(ByteBuf chunk, int frameBytes) {
     byteCount += frameBytes;
     if (chunk.writerIndex() >= MAX_CHUNK_BYTES) {
-      sealChunk(sliced);
+      sealChunk(false);
     }
   }
 
-  private void sealChunk(boolean sliced) {
+  private void sealChunk(boolean isFrameIncomplete) {
     if (openChunk != null) {
       long delayNanos = TimeUnit.MILLISECONDS.toNanos(context.getFaults().sendDelayMillis());
-      sealedChunks.add(new Chunk(openChunk, sliced, context.getClock().readNanos() + delayNanos));
+      sealedChunks.add(
+          new Chunk(openChunk, isFrameIncomplete, context.getClock().readNanos() + delayNanos));
       openChunk = null;
     }
   }
