@@ -27,5 +27,4 @@ Decoding an entity of six fields from eight columns takes 4.8 µs instead of 3.7
 ## Limits
 
 - A value has no column types. A `String` field on a timestamp, array or float column gets the JSON spelling or a refusal, where JDBC has PostgreSQL's. Refusing text that looks like a time would also refuse real text. The test has this as an expected failure.
-- A float's `-0` becomes `0.0`.
 - Interceptors, registered event listeners, and callbacks or restrictions in mapping files are not detected.

@@ -10,11 +10,11 @@ import pytest
 from harness import Cluster, Database, expect_failure
 from test_spring import Browser, run_shop
 
-# Row 2 has extreme values and a time that New York skips. Row 3 has only NULL.
+# Row 2 has extreme values and a time that New York skips. Row 3 has only NULL. Row 4 has negative zeros.
 SCHEMA_SQL = """
 CREATE TYPE grade AS ENUM ('A', 'B', 'C');
 CREATE TABLE seller (id bigint PRIMARY KEY, name text);
-CREATE TABLE review (id bigint PRIMARY KEY, product_id bigint, stars int);
+CREATE TABLE review (id bigint PRIMARY KEY, product_id bigint, stars int, score float8);
 CREATE INDEX ON review (product_id);
 CREATE TABLE product (
   id bigint PRIMARY KEY, seller_id bigint, title text, letter char(1), deleted boolean, quantity smallint,
@@ -22,9 +22,9 @@ CREATE TABLE product (
   ratio real, weight float8, code uuid, link text, locale text, currency text, made_in int, zone text, grade text,
   named_grade grade, warranty interval, tags text[], sizes int[], attributes jsonb, published_at timestamptz,
   sale_end timestamp, released_on date, opens_at time, imageurl text, user_name text, username text,
-  "review avg" numeric);
+  "review avg" numeric, offsets float8[]);
 INSERT INTO seller VALUES (1, 'Alice');
-INSERT INTO review VALUES (1, 1, 5), (2, 1, 3);
+INSERT INTO review VALUES (1, 1, 5, 0.5), (2, 1, 3, '-0');
 INSERT INTO product VALUES
   (1, 1, 'Lamp', 'a', true, 1, 2, 7, 2500, 2900, 3000, 19.90, 0.1, 0.1, gen_random_uuid(), 'https://example.com/a',
    'de_DE', 'EUR', 2020, 'Asia/Shanghai', 'B', 'C', '26 hours 1.5 seconds', '{a,b}', '{1,2}',
@@ -33,7 +33,8 @@ INSERT INTO product VALUES
   (2, 1, '', 'é', false, 0, 0, -2147483648, 9007199254740993, -1, -1, 1234567890123456789012345678.10, 'NaN', '1e300',
    gen_random_uuid(), 'file:/a', 'en', 'JPY', 1, 'UTC', 'A', 'A', '-90 minutes', '{"",NULL}', '{}', '{}',
    '1969-12-31 23:59:59.5Z', '2027-03-14 02:30', '1900-01-01', '23:59:59.123456', '', '', 'bob', 0);
-INSERT INTO product (id) VALUES (3)"""
+INSERT INTO product (id) VALUES (3);
+INSERT INTO product (id, ratio, weight, offsets) VALUES (4, '-0', '-0', '{-0,0}')"""
 EDGE_COLUMNS_SQL = """
 ALTER TABLE product
   ADD padded_grade char(8) DEFAULT 'B', ADD json_null jsonb NOT NULL DEFAULT 'null',
@@ -96,6 +97,17 @@ def test_ambiguous_value_equals_that_of_hibernate_or_is_refused(
     assert "refusal" in result or result["actual"] == result["expected"]
 
 
+@expect_failure("the starter does not detect Hibernate's interceptors")
+def test_intercepted_entity_equals_that_of_hibernate_or_is_refused(
+    directory: Path, database: Database, cluster: Cluster
+) -> None:
+    option = "--spring.jpa.properties.hibernate.session_factory.interceptor=entities.EntityShop$TitleInterceptor"
+    with run_entity_shop(directory, database, cluster, 3, option) as browser:
+        result = compare_entity(browser, "ScalarTypes", 1)
+
+    assert "refusal" in result or result["actual"] == result["expected"]
+
+
 @contextlib.contextmanager
 def run_entity_shop(
     directory: Path, database: Database, cluster: Cluster, boot_version: int, *options: str
@@ -124,7 +136,7 @@ def compare_entity(browser: Browser, type_name: str, row_id: int) -> Any:
 def assert_equal(browser: Browser, type_names: list[str]) -> None:
     differences = []
     for type_name in type_names:
-        for row_id in (1, 2, 3):
+        for row_id in (1, 2, 3, 4):
             result = compare_entity(browser, type_name, row_id)
             if "refusal" in result:
                 differences.append(f"{type_name} {row_id}: {result['refusal']}")

@@ -8,14 +8,17 @@ import java.lang.reflect.Field;
 import java.util.Calendar;
 import java.util.Collection;
 import java.util.Date;
+import java.util.List;
 import java.util.Map;
 import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.hibernate.Hibernate;
+import org.hibernate.Interceptor;
 import org.hibernate.boot.model.naming.CamelCaseToUnderscoresNamingStrategy;
 import org.hibernate.boot.model.naming.Identifier;
 import org.hibernate.engine.jdbc.env.spi.JdbcEnvironment;
+import org.hibernate.type.Type;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.dao.TypeMismatchDataAccessException;
@@ -35,6 +38,18 @@ public record EntityShop(FenceCacheTemplate cache, EntityManagerFactory factory)
       return name.getText().equals("price")
           ? Identifier.toIdentifier("list_price")
           : super.toPhysicalColumnName(name, environment);
+    }
+  }
+
+  /** Changes the title of each ScalarTypes that Hibernate loads. */
+  public static final class TitleInterceptor implements Interceptor {
+    @Override
+    public boolean onLoad(Object entity, Object id, Object[] state, String[] names, Type[] types) {
+      if (entity instanceof ScalarTypes scalars) {
+        scalars.title = "intercepted";
+        state[List.of(names).indexOf("title")] = scalars.title;
+      }
+      return entity instanceof ScalarTypes;
     }
   }
 

@@ -59,6 +59,7 @@ class Attributes { public String colorName; public String color_name; public dou
   char[] title;
   List<String> tags;
   Integer[] sizes;
+  Double[] offsets;
   @JdbcTypeCode(SqlTypes.JSON) Map<String, Object> attributes;
 }
 
@@ -146,7 +147,7 @@ class WriteAnnotations extends Unmapped {
 
 @Entity class Seller extends Identified<Long> { @JsonIgnore String name; }
 
-@Entity class Review extends Identified<Long> { @Column(name = "stars") int rating; }
+@Entity class Review extends Identified<Long> { @Column(name = "stars") int rating; double score; }
 
 @Entity @Table(name = "product") class Associations extends Identified<Long> {
   @ManyToOne Seller seller;

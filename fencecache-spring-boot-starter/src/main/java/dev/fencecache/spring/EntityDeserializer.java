@@ -94,7 +94,7 @@ final class EntityDeserializer extends JsonDeserializer<Object> {
     for (; parser.hasToken(JsonToken.FIELD_NAME); parser.nextToken()) {
       String name = parser.currentName();
       parser.nextToken();
-      columns.put(name, context.bufferAsCopyOfValue(parser));
+      columns.put(name, ColumnBuffer.copyValue(parser, context));
     }
     try {
       return getMapping().createEntity(columns, context);
