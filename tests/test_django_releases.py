@@ -88,7 +88,8 @@ class Release:
         result = subprocess.run(
             [PYTHON, "-B", "-m", "django", *arguments], cwd=self.directory, env=self.environment, text=True,
             stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=300, check=False)
-        assert expected_status in (None, result.returncode), result.stdout
+        if expected_status not in (None, result.returncode):
+            raise RuntimeError(f"{arguments=} exited with status={result.returncode}: {result.stdout}")
         return result.stdout
 
     def run_action(self, *arguments: str, expected_status: int = 0) -> str:

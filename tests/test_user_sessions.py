@@ -56,6 +56,14 @@ class Shop:
         for _ in range(3):
             self.send_to_a(Browser(), "/plain/read", "POST")
 
+    def restore_dump(self) -> None:
+        """Restores all.dump, which must precede every edit."""
+        self.cluster.run_command("down")
+        self.database.run_program("pg_restore", "--clean", "--single-transaction", "--dbname=postgres", "all.dump")
+        self.cluster.run_command("up")
+        for port in self.port_a, self.port_b:
+            wait_until(lambda: Browser().send_request(port, "/plain/read", "POST").text == "0", f"{port=} recovers")
+
 
 # It returns the lowest count that the user's next read may return.
 Sequence = Callable[[Shop, Browser], int]
@@ -202,11 +210,7 @@ def test_user_gets_error_and_continues_after_lost_commits(shop: Shop) -> None:
         EDIT(shop, user)
         shop.read_at_b(user)
         user.advance_time(IDLE_S)
-    shop.cluster.run_command("down")
-    shop.database.run_program("pg_restore", "--clean", "--single-transaction", "--dbname=postgres", "all.dump")
-    shop.cluster.run_command("up")
-    for port in shop.port_a, shop.port_b:
-        wait_until(lambda: Browser().send_request(port, "/plain/read", "POST").text == "0", "the server has recovered")
+    shop.restore_dump()
 
     for path, user in users.items():
         response = user.send_request(shop.port_a, path)
