@@ -16,7 +16,17 @@ None but the last was built.
 | Promise it only for installed tables | Weakens the promise. |
 | One more outbox row, under an **edit key** | Chosen. It covers views, listings and columns alike. Numbering, comparison, summaries and collection are those of a table's key. |
 
-An edit key is a hash of the primary key if some table or view has that as its key. Otherwise there is one for each distinct key of the table's views, and rows that share it supersede each other. The first version always did the latter, which tripled the added rows of a table in three views, and made one edit supersede a whole category.
+An edit key is a hash of the primary key. In a table without one, there is an edit key for each distinct key of the table's views, and rows that share it supersede each other. The first version always did the latter, which tripled the added rows of a table in three views, and made one edit supersede a whole category. The second used the primary key only if a table or view had it as its key, which [failed for embeds](bugs/postgres-embedded-rows-shared-edit-keys.md).
+
+A primary key can have any type, and its text can depend on the session's `TimeZone` or `bytea_output`. So the key is `hash_record_extended` of its columns, without those whose types have no hash function of their own.
+
+An aggregate does not read those columns, so a migration may rename or drop them:
+
+| Option | Result |
+|---|---|
+| Treat them like a view's columns | Reads would fail until the next `install`, although no value has changed. |
+| Record a bulk write when one is missing | Each write would invalidate the view. |
+| Facts that only raise the permit floor, and one shared edit key while a column is missing | Chosen. Reads and SQL writes go on. |
 
 A commit with one snapshot could still insert a row that was deleted after that snapshot, even in an installed table. It now compares its keys in the latest snapshot too, through the cascade that already finds foreign objects.
 

@@ -21,6 +21,9 @@ final class CommitFailure {
   /** A trigger or cascade of the only transaction wrote a row that has a later edit. */
   static final String SUPERSEDED_INDIRECT_WRITE_STATE = "40F02";
 
+  /** A trigger or cascade of the only transaction wrote a table with a later permit floor. */
+  static final String EXPIRED_INDIRECT_WRITE_STATE = "40F03";
+
   /**
    * Data exceptions, constraints, generated columns, size limits, and the syntax errors with which
    * types such as tsvector reject input.

@@ -416,6 +416,11 @@ final class CommitQueue {
       requeueEntry(entry);
       return;
     }
+    if (Sql.hasState(exception, CommitFailure.EXPIRED_INDIRECT_WRITE_STATE)) {
+      entry.commit.setRefusal(Outcome.EXPIRED_PERMIT);
+      requeueEntry(entry);
+      return;
+    }
     if (CommitFailure.isIsolationConflict(exception)
         || Sql.hasState(exception, CommitFailure.SUPERSEDED_STATE)) {
       // Only MAX_QUEUE_TIME limits these attempts.

@@ -212,16 +212,16 @@ class PermitIT extends PostgresFixture {
   @CsvSource(
       delimiter = '|',
       value = {
-        "TRUNCATE product | UPDATE product SET price = 22",
-        "DELETE FROM product | ALTER TABLE product ALTER price TYPE bigint USING 22"
+        "TRUNCATE product | UPDATE product SET price = 22 | SUPERSEDED",
+        "DELETE FROM product | ALTER TABLE product ALTER price TYPE bigint USING 22 | EXPIRED"
       })
-  void refusesPermitIfItsTriggerOrTheLaterEditHasNoOutboxRows(String statement, String laterEdit)
-      throws SQLException {
+  void refusesPermitIfItsTriggerOrTheLaterEditHasNoOutboxRows(
+      String statement, String laterEdit, String expectedOutcome) throws SQLException {
     createSellerTrigger("NOT DEFERRABLE", statement);
     Permit permit = origin.drawPermit();
     runSql(laterEdit);
 
-    assertThat(origin.runCommit(permit, SELLER_WRITE)).isEqualTo("SUPERSEDED");
+    assertThat(origin.runCommit(permit, SELLER_WRITE)).isEqualTo(expectedOutcome);
     assertThat(queryLong(connection, "SELECT sum(price) FROM product")).isEqualTo(44);
     assertThat(origin.runCommit(origin.drawPermit(), SELLER_WRITE)).isEqualTo("OK");
   }
@@ -231,9 +231,9 @@ class PermitIT extends PostgresFixture {
    */
   @ParameterizedTest
   @CsvSource({
-    "TRUNCATE product, SUPERSEDED",
+    "TRUNCATE product, EXPIRED",
     "ALTER TABLE product ALTER stock TYPE bigint USING 0, UNAVAILABLE",
-    "CREATE TEMP TABLE scratch () ON COMMIT DROP; DELETE FROM product, SUPERSEDED"
+    "CREATE TEMP TABLE scratch () ON COMMIT DROP; DELETE FROM product, EXPIRED"
   })
   void refusesPermitWhoseTriggerHidesLaterMigration(String statement, String expectedOutcome)
       throws Exception {

@@ -44,20 +44,30 @@ class ViewPermitIT extends ListingFixture {
         "DELETE FROM variant | INSERT INTO variant VALUES ('D-1', 43)",
         "INSERT INTO variant VALUES ('L-1', 42) | DELETE FROM variant WHERE sku = 'L-1'",
         "UPDATE variant SET product_id = 42 | UPDATE variant SET product_id = 43",
+        "UPDATE variant SET product_id = 43 | UPDATE variant SET product_id = NULL",
         "TRUNCATE variant | " + VARIANT_EDIT,
-        "INSERT INTO variant VALUES ('L-1', 42) | TRUNCATE variant",
         "UPDATE offer SET price = 1 | UPDATE offer SET price = 55 WHERE product_id = 2",
         "INSERT INTO offer VALUES (2, 1) | DELETE FROM offer WHERE product_id = 2",
         "TRUNCATE offer | UPDATE offer SET stock = 0"
       })
   void refusesTriggerThatWouldRevertLaterEdit(String statement, String laterEdit)
       throws SQLException {
+    assertTriggerIsRefused(statement, laterEdit, "SUPERSEDED");
+  }
+
+  @Test
+  void refusesTriggerThatWouldRevertLaterTruncate() throws SQLException {
+    assertTriggerIsRefused("INSERT INTO variant VALUES ('L-1', 42)", "TRUNCATE variant", "EXPIRED");
+  }
+
+  private void assertTriggerIsRefused(String statement, String laterEdit, String expectedOutcome)
+      throws SQLException {
     createShopTrigger(statement);
     Permit permit = origin.drawPermit();
     runSql(laterEdit);
     long hash = hashRows();
 
-    assertThat(origin.runCommit(permit, SHOP_WRITE)).isEqualTo("SUPERSEDED");
+    assertThat(origin.runCommit(permit, SHOP_WRITE)).isEqualTo(expectedOutcome);
 
     assertThat(hashRows()).isEqualTo(hash);
     assertThat(origin.runCommit(origin.drawPermit(), SHOP_WRITE)).isEqualTo("OK");
@@ -83,9 +93,7 @@ class ViewPermitIT extends ListingFixture {
 
   @ParameterizedTest
   @CsvSource({"L-1, SUPERSEDED", "L-2, OK"})
-  void tellsRowsApartIfSomeViewHasTheirPrimaryKey(String sku, String expectedOutcome)
-      throws SQLException {
-    installViews("\"stock\": {\"table\": \"variant\", \"columns\": [\"stock\"]}");
+  void tellsRowsOfOneEmbedApart(String sku, String expectedOutcome) throws SQLException {
     createShopTrigger("UPDATE variant SET price = 1 WHERE sku = '" + sku + "'");
     Permit permit = origin.drawPermit();
     runSql(VARIANT_EDIT);
@@ -198,7 +206,7 @@ class ViewPermitIT extends ListingFixture {
 
     installer.runScript(installer.planUninstall(List.of("variant"), List.of()));
 
-    assertThat(origin.runCommit(permit, PRODUCT_DELETE)).isEqualTo("SUPERSEDED");
+    assertThat(origin.runCommit(permit, PRODUCT_DELETE)).isEqualTo("EXPIRED");
   }
 
   @Test

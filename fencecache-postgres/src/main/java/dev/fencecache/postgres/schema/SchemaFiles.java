@@ -73,6 +73,8 @@ final class SchemaFiles {
           "get_odd_number",
           "get_own_write_number",
           "has_overwritten_later_write",
+          "has_superseded_bulk_write",
+          "has_superseded_indirect_write",
           "record_write");
 
   private static final Pattern CREATE_STATEMENT =

@@ -26,13 +26,24 @@ final class ScriptPlanner {
            recorder AS (SELECT oid, prosrc FROM pg_proc WHERE oid = to_regproc('fencecache.' || ?)),
            attached AS (SELECT t.* FROM pg_trigger t JOIN recorder ON recorder.oid = tgfoid)
       SELECT EXISTS (TABLE root) AS has_table, (SELECT prosrc FROM recorder) AS body,
-             ARRAY(SELECT attname::text FROM root JOIN pg_constraint ON conrelid = root.oid AND contype = 'p'
-                     JOIN pg_attribute ON attrelid = root.oid AND attnum = ANY (conkey)) AS primary_key_names,
              EXISTS (SELECT tgrelid FROM attached EXCEPT TABLE member) AS is_on_other_table,
              EXISTS (TABLE member EXCEPT SELECT tgrelid FROM attached
                       WHERE tgname = 'fencecache_record_write' AND tgenabled = 'A'
                         AND tgtype = 29 AND tgattr[0] IS NULL AND tgqual IS NULL
                         AND (SELECT relhastriggers FROM pg_class WHERE oid = tgrelid)) AS lacks_trigger
+      """;
+
+  /** Leaves out the columns whose types have no 64-bit hash function of their own. */
+  private static final String PRIMARY_KEY_QUERY =
+      """
+      SELECT ARRAY(
+        SELECT attname::text FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+          JOIN pg_type t ON t.oid = atttypid JOIN pg_type base ON base.oid = coalesce(nullif(t.typbasetype, 0), t.oid)
+         WHERE conrelid = to_regclass(?) AND contype = 'p' AND (base.typtype = 'e' OR base.oid = 'varchar'::regtype OR EXISTS (
+                 SELECT FROM pg_opclass JOIN pg_am am ON am.oid = opcmethod
+                   JOIN pg_amproc ON amprocfamily = opcfamily AND amproclefttype = opcintype AND amprocnum = 2
+                  WHERE amname = 'hash' AND opcdefault AND opcintype = base.oid))
+         ORDER BY attname) AS names
       """;
 
   /** The table of the reserved rows may not exist yet. Its columns are listed in their order. */
@@ -204,7 +215,10 @@ final class ScriptPlanner {
             Sql.wrapInTransaction(TRIGGER_QUERY),
             table.toSql(),
             table.toTriggerFunction());
-    var function = new TriggerFunction(table, definitions, state.getStrings("primary_key_names"));
+    List<String> primaryKeyNames =
+        Sql.queryRow(connection, Sql.wrapInTransaction(PRIMARY_KEY_QUERY), table.toSql())
+            .getStrings("names");
+    var function = new TriggerFunction(table, definitions, primaryKeyNames);
     boolean hasTable = state.isTrue("has_table");
     boolean mustDrop = !function.isNeeded() || state.isTrue("is_on_other_table");
     int statementCount = triggerStatements.size();
@@ -229,7 +243,8 @@ final class ScriptPlanner {
         columnStatements.add(
             "SELECT fencecache.expire_view_permits('%s');\n".formatted(table.toTriggerFunction()));
       }
-      columnStatements.add(Scripts.storeTriggerColumns(table, columnNumbers, columnNames));
+      columnStatements.add(
+          Scripts.storeTriggerColumns(table, columnNumbers, columnNames, primaryKeyNames));
       if (!catalog.isInstalled() || (hasTable && mustDrop) || state.isTrue("lacks_trigger")) {
         triggerStatements.add(Scripts.createTrigger(table));
       }

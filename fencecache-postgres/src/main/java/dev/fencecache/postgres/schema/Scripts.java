@@ -197,14 +197,20 @@ final class Scripts {
     return script.toString();
   }
 
-  /** Stores the parallel lists that the trigger function of {@code table} verifies. */
-  static String storeTriggerColumns(TableName table, List<String> numbers, List<String> names) {
+  /**
+   * Stores the parallel lists that the trigger function of {@code table} verifies, and the {@code
+   * primaryKeyNames} that it can hash for edit keys.
+   */
+  static String storeTriggerColumns(
+      TableName table, List<String> numbers, List<String> names, List<String> primaryKeyNames) {
     return """
       UPDATE fencecache.source_table
-         SET trigger_columns = ARRAY(SELECT number || ':' || name FROM unnest(%s, %s) c (number, name))
+         SET trigger_columns = ARRAY(SELECT number || ':' || name FROM unnest(%s, %s) c (number, name)),
+             edit_key_columns = CASE WHEN is_writable THEN '{}' ELSE %s::name[] END
        WHERE (schema_name, table_name) = (%s);
       """
-        .formatted(quoteArray(numbers), quoteArray(names), quoteTable(table));
+        .formatted(
+            quoteArray(numbers), quoteArray(names), quoteArray(primaryKeyNames), quoteTable(table));
   }
 
   static String deleteVersions(Definition definition) {

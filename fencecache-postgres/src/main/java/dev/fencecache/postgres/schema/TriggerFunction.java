@@ -6,6 +6,7 @@ import dev.fencecache.postgres.schema.Definition.Source;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,11 +44,10 @@ final class TriggerFunction {
   private static final String PLAN_ERRORS =
       "syntax_error_or_access_rule_violation OR invalid_schema_name OR internal_error";
 
-  /** What a write is recorded as, in the order of the array {@code keys}. */
+  /** What a write is recorded as, in the order of {@link #formatKeyArray}. */
   private enum Kind {
     TABLE,
     VIEW,
-    EDIT,
     LISTING
   }
 
@@ -58,26 +58,23 @@ final class TriggerFunction {
   /** Sorted by their kind. */
   private final List<Use> uses;
 
-  /** {@code primaryKeyNames} is empty if the table has no primary key. */
+  private final List<EditSource> editSources;
+
+  /** {@code primaryKeyNames} has the primary key's columns whose types can be hashed, if any. */
   TriggerFunction(
       TableName table, Collection<Definition> definitions, List<String> primaryKeyNames) {
     this.table = table;
-    List<Use> readers =
+    uses =
         definitions.stream()
             .flatMap(TriggerFunction::streamUses)
             .filter(use -> use.source.table().equals(table))
             .sorted(Comparator.comparing(Use::kind))
             .toList();
     Source tableSource =
-        !readers.isEmpty() && readers.getFirst().kind == Kind.TABLE
-            ? readers.getFirst().source
-            : null;
+        !uses.isEmpty() && uses.getFirst().kind == Kind.TABLE ? uses.getFirst().source : null;
     List<Source> viewSources =
-        readers.stream().filter(use -> use.kind != Kind.TABLE).map(Use::source).toList();
-    Stream<Use> edits =
-        EditSources.listSources(tableSource, viewSources, primaryKeyNames).stream()
-            .map(source -> new Use(Kind.EDIT, readers.getLast().definition, source, 0));
-    uses = Stream.concat(readers.stream(), edits).sorted(Comparator.comparing(Use::kind)).toList();
+        uses.stream().filter(use -> use.kind != Kind.TABLE).map(Use::source).toList();
+    editSources = EditSources.listSources(tableSource, viewSources, primaryKeyNames);
   }
 
   private static Stream<Use> streamUses(Definition definition) {
@@ -94,7 +91,7 @@ final class TriggerFunction {
     return !uses.isEmpty();
   }
 
-  /** Returns the columns that the function reads by name. */
+  /** Returns the columns that the function reads by name, other than for edit keys. */
   List<String> listColumnNames() {
     return uses.stream().flatMap(use -> use.source.columnNames().stream()).distinct().toList();
   }
@@ -135,10 +132,10 @@ final class TriggerFunction {
         END IF;
         BEGIN
           matched_id := %8$s;
-          keys := CASE WHEN %7$s::pg_catalog.regclass IS NOT NULL THEN ARRAY[
-            %2$s] END;
+          keys := CASE WHEN %7$s::pg_catalog.regclass IS NOT NULL THEN
+            %2$s END;
         EXCEPTION WHEN %12$s THEN
-          keys := fencecache.evaluate_keys(OLD, NEW, %1$s, %3$s);
+          keys := fencecache.evaluate_keys(OLD, NEW, %16$s, %3$s);
         END;
         IF (%13$s) IS NOT TRUE THEN
           PERFORM fencecache.record_renumbered_write(%1$s);
@@ -150,10 +147,10 @@ final class TriggerFunction {
       """
         .formatted(
             quotePrefixes(),
-            uses.stream()
-                .map(use -> createKeyPair(use, "OLD", "NEW"))
-                .collect(Collectors.joining(",\n      ")),
-            Scripts.quoteArray(uses.stream().map(TriggerFunction::createKeyQuery).toList()),
+            formatKeyArray(use -> createKeyPair(use, "OLD", "NEW"), EditSource::createKeyPair),
+            formatKeyArray(
+                use -> Sql.quoteLiteral(createKeyQuery(use)),
+                source -> Sql.quoteLiteral(source.createKeyQuery())),
             hasTable ? createRowStatements(INSERT_LOCKED_WRITE) : createMarkerStatement(),
             createViewStatements(hasTable ? 1 : 0),
             MAX_TRANSACTION_WRITE_COUNT,
@@ -165,7 +162,21 @@ final class TriggerFunction {
             PLAN_ERRORS,
             createTableTest("matched_id"),
             createReturnStatement(),
-            hasTable ? createOtherTablePath() : "");
+            hasTable ? createOtherTablePath() : "",
+            formatKeyArray(
+                use -> Sql.quoteLiteral(use.definition.keyPrefix()),
+                EditSource::createFallbackKey));
+  }
+
+  /** Returns an SQL array in the order of {@code keys}: the table, views, edit keys, listings. */
+  private String formatKeyArray(
+      Function<Use, String> useFormatter, Function<EditSource, String> editFormatter) {
+    return Stream.of(
+            uses.stream().filter(use -> use.kind != Kind.LISTING).map(useFormatter),
+            editSources.stream().map(editFormatter),
+            uses.stream().filter(use -> use.kind == Kind.LISTING).map(useFormatter))
+        .flatMap(Function.identity())
+        .collect(Collectors.joining(",\n      ", "ARRAY[", "]"));
   }
 
   /**
@@ -199,17 +210,17 @@ final class TriggerFunction {
   /**
    * A table with another name can be ours, until it is renamed back, so its writes are recorded. It
    * can also be a copy with our trigger, whose row locks do not exclude the writers of our keys.
+   * Ours need not be the root of its partitions, since it can have been attached to another table.
    */
   private String createOtherTablePath() {
     return """
-          IF (%s) IS NOT TRUE THEN
+          IF NOT fencecache.is_member_table(TG_RELID, pg_catalog.to_regclass(%s)) THEN
       %s\
             keys[1:2] := '{NULL,NULL}';
           END IF;
       """
         .formatted(
-            createTableTest("pg_catalog.to_regclass(" + Sql.quoteLiteral(table.toSql()) + ")"),
-            createRowStatements(INSERT_UNLOCKED_WRITE).indent(4));
+            Sql.quoteLiteral(table.toSql()), createRowStatements(INSERT_UNLOCKED_WRITE).indent(4));
   }
 
   private String quotePrefixes() {
@@ -287,16 +298,19 @@ final class TriggerFunction {
         .formatted(AffectedViews.formatMarker(table));
   }
 
-  /** Records the two keys of each use from {@code firstIndex}. */
+  /** Records the pairs of {@code keys} from {@code firstIndex}. */
   private String createViewStatements(int firstIndex) {
-    int listingIndex = (int) uses.stream().filter(use -> use.kind != Kind.LISTING).count();
+    int listingIndex =
+        editSources.size() + (int) uses.stream().filter(use -> use.kind != Kind.LISTING).count();
     var statements = new StringBuilder();
     if (listingIndex > firstIndex) {
       statements.append(
           createViewInsert("keys[%s:%s]".formatted(2 * firstIndex + 1, 2 * listingIndex)));
     }
-    for (int keyIndex = 2 * listingIndex; keyIndex < 2 * uses.size(); keyIndex++) {
-      Use use = uses.get(keyIndex / 2);
+    for (int keyIndex = 2 * listingIndex;
+        keyIndex < 2 * (uses.size() + editSources.size());
+        keyIndex++) {
+      Use use = uses.get(keyIndex / 2 - editSources.size());
       statements.append(
           """
         IF keys[%1$s] IS NOT NULL THEN
@@ -320,11 +334,14 @@ final class TriggerFunction {
         .formatted(keys, INSERT_INTO_OUTBOX, WRITE_IDS, createLengthTest("w.key"));
   }
 
-  /** The FROM clause fails for a missing column, before {@code ($1).name} could call a function. */
   private static String createKeyQuery(Use use) {
+    return createKeyQuery(createKeyPair(use, "($1)", "($2)"), use.source.columnNames());
+  }
+
+  /** The FROM clause fails for a missing column, before {@code ($1).name} could call a function. */
+  static String createKeyQuery(String keyPair, List<String> columnNames) {
     return "SELECT ARRAY[%s] FROM (SELECT %s FROM (SELECT ($1).*) fencecache_row) checked"
-        .formatted(
-            createKeyPair(use, "($1)", "($2)"), Sql.joinIdentifiers("", use.source.columnNames()));
+        .formatted(keyPair, Sql.joinIdentifiers("", columnNames));
   }
 
   /** Returns the key that the row has left and the key whose value it changes, each or NULL. */
@@ -364,21 +381,14 @@ final class TriggerFunction {
     KeyColumns key = use.source.key();
     String qualifier = row + ".";
     String expression =
-        switch (use.kind) {
-          case TABLE, VIEW -> key.createKeyExpression(use.definition.keyPrefix(), qualifier);
-          case LISTING -> key.createKeyExpression("", qualifier);
-          case EDIT ->
-              "fencecache.format_edit_key('%s', %s)"
-                  .formatted(
-                      use.source.table().toTriggerFunction(),
-                      key.createKeyExpression(key.names().toString(), qualifier));
-        };
+        key.createKeyExpression(
+            use.kind == Kind.LISTING ? "" : use.definition.keyPrefix(), qualifier);
     return "CASE WHEN %s AND %s THEN %s END"
         .formatted(key.createNotNullTest(qualifier), condition, expression);
   }
 
   /** Compares bytes: {@code json} has no equality, and 1.0 equals 1.00 but prints differently. */
-  private static String createChangeTest(List<String> columnNames, String oldRow, String newRow) {
+  static String createChangeTest(List<String> columnNames, String oldRow, String newRow) {
     return "pg_catalog.record_image_ne(ROW(%s), ROW(%s))"
         .formatted(
             Sql.joinIdentifiers(oldRow + ".", columnNames),

@@ -266,7 +266,7 @@ DECLARE
   classified record;
   is_ordered boolean := true;
   has_deferred_triggers boolean := false;
-  is_superseded boolean;
+  indirect_refusal text;
   stage_writes fencecache.api_write[];
   refused_indexes integer[];
   skipped_indexes integer[] := '{}';
@@ -439,13 +439,16 @@ BEGIN
   END IF;
   IF has_permits THEN
     IF is_ordered AND applied_writes <> '{}' THEN
-      is_superseded := fencecache.has_superseded_indirect_write(applied_writes)
-                       OR (NOT is_shared AND fencecache.has_superseded_bulk_write(writes[1].permit_number));
+      indirect_refusal := coalesce(fencecache.find_indirect_refusal(applied_writes),
+                                   CASE WHEN NOT is_shared THEN fencecache.find_bulk_refusal(writes[1].permit_number) END);
     END IF;
     -- This also sees a floor that rose before the summary of such a row was deleted.
     IF EXISTS (SELECT FROM fencecache.list_refused_permits(applied_writes, true)) THEN
       RAISE SQLSTATE '40F01' USING MESSAGE = 'a later edit was committed, or a permit expired, during the commit';
-    ELSIF is_superseded THEN
+    ELSIF indirect_refusal = 'EXPIRED_PERMIT' THEN
+      RAISE USING ERRCODE = CASE WHEN is_shared THEN '40F01' ELSE '40F03' END,
+                  MESSAGE = 'a trigger or cascade wrote a table whose permit_floor is later than the permit';
+    ELSIF indirect_refusal IS NOT NULL THEN
       RAISE USING ERRCODE = CASE WHEN is_shared THEN '40F01' ELSE '40F02' END,
                   MESSAGE = 'a trigger or cascade wrote a row that has a later edit';
     END IF;

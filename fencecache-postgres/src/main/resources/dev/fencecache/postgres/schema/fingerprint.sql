@@ -177,6 +177,12 @@ BEGIN
   IF missing_columns <> '{}' THEN
     RETURN ARRAY[format('!%s or its column=%I does not exist', subject, missing_columns[1])];
   END IF;
+  -- No value depends on these columns, so a change only expires permits. See record_changes.
+  IF NOT source.edit_key_columns <@ source.column_names THEN
+    facts := facts || ARRAY(
+      SELECT format('the edit key column=%I of %s#%s:%s', attname, subject, attnum, xmin) FROM pg_attribute
+       WHERE attrelid = table_ids[1] AND attname = ANY (source.edit_key_columns) AND attname <> ALL (source.column_names));
+  END IF;
   -- A key must have one row, or else rows in a total order. A listing orders its entries itself.
   IF source.fixed_columns <> '{}' AND NOT EXISTS (
     SELECT FROM pg_index WHERE indrelid = table_ids[1] AND indisunique AND indisvalid
@@ -317,7 +323,7 @@ LANGUAGE sql AS $$
          WHEN cardinality(old_facts) = 1 THEN 'a change to ' || rtrim(old_facts[1], '#') END,
     (SELECT left('a change to ' || string_agg(DISTINCT substring(fact FROM '^(.*)#'), ', '), 500)
        FROM (SELECT fact FROM (SELECT unnest(old_facts) EXCEPT SELECT unnest(new_facts)) removed (fact)
-              WHERE NOT starts_with(fact, 'the pg_class row ')
+              WHERE fact !~ '^the (pg_class row|edit key) '
                 AND (has_renumbered_write OR NOT starts_with(fact, 'the catalog row '))
              UNION ALL
              SELECT fencecache.list_rewritten_facts(old_facts, new_facts)
@@ -325,7 +331,11 @@ LANGUAGE sql AS $$
              SELECT fact FROM (SELECT unnest(new_facts) EXCEPT SELECT unnest(old_facts)) added (fact)
               WHERE CASE WHEN fact ~ '^the (storage|trigger) '
                          THEN NOT fencecache.is_empty_partition(fencecache.parse_table_id(fact))
-                         ELSE fact !~ '^(enum label|the catalog row|the pg_class row) ' END) changed (fact)))
+                         ELSE fact !~ '^(enum label|the catalog row|the pg_class row|the edit key) ' END) changed (fact)))
+$$;
+
+CREATE OR REPLACE FUNCTION fencecache.list_edit_key_facts(facts text[]) RETURNS text[] LANGUAGE sql IMMUTABLE AS $$
+  SELECT ARRAY(SELECT fact FROM unnest(facts) fact WHERE starts_with(fact, 'the edit key '))
 $$;
 
 -- A commit becomes visible before it invalidates the plans and catalog caches of other sessions, and
@@ -457,7 +467,11 @@ BEGIN
     DELETE FROM fencecache.bulk_write WHERE key_prefix = prefix AND transaction_id <> deferral_id;
     cause := coalesce(cause, CASE WHEN FOUND THEN 'a transaction whose rows were not all recorded' END);
     is_deferred := EXISTS (SELECT FROM fencecache.bulk_write WHERE key_prefix = prefix AND transaction_id = deferral_id);
-    UPDATE fencecache.cached_table SET fingerprint = new_facts, fingerprint_id = DEFAULT
+    -- After a change to the columns of an edit key, earlier edits can be under other keys.
+    UPDATE fencecache.cached_table
+       SET fingerprint = new_facts, fingerprint_id = DEFAULT,
+           permit_floor = CASE WHEN fencecache.list_edit_key_facts(old_facts) = fencecache.list_edit_key_facts(new_facts)
+                               THEN permit_floor ELSE fencecache.get_next_write_number() END
      WHERE key_prefix = prefix AND fingerprint <> new_facts;
     -- Nothing has been served since an earlier problem was recorded.
     CONTINUE WHEN (cause IS NULL AND NOT is_deferred)

@@ -11,3 +11,6 @@ ALTER TABLE fencecache.renumbered_write
 -- The timeline stamp with which the history began, and how many histories in a row before it had the same one.
 ALTER TABLE fencecache.history ADD start_stamp bigint, ADD restart_count bigint NOT NULL DEFAULT 0;
 UPDATE fencecache.history SET start_stamp = confirmed_stamp WHERE true;
+
+-- For a view, the columns of the primary key that the trigger function can hash for edit keys.
+ALTER TABLE fencecache.source_table ADD edit_key_columns name[] NOT NULL DEFAULT '{}';

@@ -81,47 +81,68 @@ BEGIN
   END IF;
 END $$;
 
--- An insert has no conflict with a delete that its snapshot cannot see. This trigger has the latest snapshot; see
--- describe_latest_foreign_objects.
+-- Returns each key that this transaction has written under a permit once, since many writes can share one.
+CREATE OR REPLACE FUNCTION fencecache.list_permitted_keys() RETURNS TABLE (key text, permit_number bigint)
+LANGUAGE sql STABLE AS $$
+  SELECT key, min(permit_number) FROM fencecache.outbox
+   WHERE transaction_id = pg_current_xact_id_if_assigned() AND permit_number IS NOT NULL GROUP BY key
+$$;
+
+-- An insert has no conflict with a delete that its snapshot cannot see, and a migration that it cannot see can have
+-- changed the edit keys. This trigger has the latest snapshot; see describe_latest_foreign_objects.
 CREATE OR REPLACE FUNCTION fencecache.reject_unseen_edits() RETURNS trigger
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  edit_prefix_length CONSTANT integer := length(fencecache.get_edit_prefix(repeat('0', 32)));
+  written record;
 BEGIN
-  IF EXISTS (SELECT FROM fencecache.outbox own
-              WHERE transaction_id = pg_current_xact_id()
-                AND permit_number < (SELECT foreign_edit_number FROM fencecache.summarize_writes(own.key))) THEN
+  IF EXISTS (SELECT FROM fencecache.list_permitted_keys() own
+              WHERE permit_number < (SELECT foreign_edit_number FROM fencecache.summarize_writes(own.key))) THEN
     RAISE serialization_failure USING MESSAGE = 'a later edit was committed during the commit';
   END IF;
+  FOR written IN
+    SELECT t AS cached, min_number <= t.permit_floor AS is_expired
+      FROM (SELECT left(key, edit_prefix_length), min(permit_number) FROM fencecache.list_permitted_keys()
+             WHERE fencecache.is_edit_key(key) GROUP BY 1) own (prefix, min_number)
+      JOIN fencecache.cached_table t ON t.key_prefix = ANY (ARRAY(
+        SELECT key_prefix FROM fencecache.source_table WHERE fencecache.get_edit_prefix(trigger_function) = own.prefix))
+  LOOP
+    IF written.is_expired THEN
+      RAISE serialization_failure USING MESSAGE = 'a permit expired during the commit';
+    END IF;
+    PERFORM fencecache.require_recorded_changes(written.cached, fencecache.is_tracked(written.cached));
+  END LOOP;
   RETURN NULL;
 END $$;
 
 CREATE OR REPLACE TRIGGER guard_edits BEFORE UPDATE ON fencecache.snapshot_child
 WHEN (current_setting('fencecache.checks_edits', true) = 'on') EXECUTE FUNCTION fencecache.reject_unseen_edits();
 
--- Whether a trigger or cascade under a permit has written a row that has a later edit. It runs after the
--- last trigger, when those rows' keys are locked. In a group, another transaction can have made that edit.
-CREATE OR REPLACE FUNCTION fencecache.has_superseded_indirect_write(writes fencecache.api_write[])
-RETURNS boolean LANGUAGE plpgsql AS $$
+-- Returns SUPERSEDED_PERMIT if a trigger or cascade under a permit has written a row that has a later edit,
+-- EXPIRED_PERMIT if that row's floor is later, or NULL. It runs after the last trigger, when those rows' keys
+-- are locked. In a group, another transaction can have made that edit.
+CREATE OR REPLACE FUNCTION fencecache.find_indirect_refusal(writes fencecache.api_write[])
+RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
   edit_prefix_length CONSTANT integer := length(fencecache.get_edit_prefix(repeat('0', 32)));
   written record;
 BEGIN
   FOR written IN
     SELECT t AS cached, fencecache.is_tracked(t) AS is_tracked,
-           has_later_edit OR min_number <= t.permit_floor AS is_superseded
+           CASE WHEN has_later_edit THEN 'SUPERSEDED_PERMIT' WHEN min_number <= t.permit_floor THEN 'EXPIRED_PERMIT' END
+             AS refusal
       FROM (SELECT CASE WHEN fencecache.is_edit_key(own.key) THEN left(own.key, edit_prefix_length)
                         ELSE (SELECT max(key_prefix) FROM fencecache.cached_table WHERE key_prefix <= own.key) END,
                    min(own.permit_number),
                    bool_or(own.permit_number < (SELECT edit_number FROM fencecache.summarize_writes(own.key)))
-              FROM (SELECT key, min(permit_number) AS permit_number FROM fencecache.outbox
-                     WHERE transaction_id = pg_current_xact_id_if_assigned() AND permit_number IS NOT NULL
-                     GROUP BY key) own
+              FROM fencecache.list_permitted_keys() own
               LEFT JOIN (SELECT key_prefix || primary_key FROM unnest(writes)) named (key) USING (key)
              WHERE named.key IS NULL GROUP BY 1) indirect (prefix, min_number, has_later_edit)
       JOIN fencecache.cached_table t ON t.key_prefix = ANY (indirect.prefix || ARRAY(
         SELECT key_prefix FROM fencecache.source_table WHERE fencecache.get_edit_prefix(trigger_function) = indirect.prefix))
   LOOP
-    IF written.is_superseded THEN
-      RETURN true;
+    IF written.refusal IS NOT NULL THEN
+      RETURN written.refusal;
     END IF;
     PERFORM fencecache.require_recorded_changes(written.cached, written.is_tracked);
   END LOOP;
@@ -129,12 +150,12 @@ BEGIN
     PERFORM set_config('fencecache.checks_edits', 'on', true), fencecache.describe_latest_foreign_objects('{}'),
             set_config('fencecache.checks_edits', '', true);
   END IF;
-  RETURN false;
+  RETURN NULL;
 END $$;
 
--- Whether this transaction may have changed a table's rows without outbox rows, as a trigger's TRUNCATE
--- does, although one of them has an edit after the permit's number.
-CREATE OR REPLACE FUNCTION fencecache.has_superseded_bulk_write(own_number bigint) RETURNS boolean
+-- Like find_indirect_refusal, for all rows of the tables that this transaction may have changed without outbox
+-- rows, as a trigger's TRUNCATE does. own_number is the permit's.
+CREATE OR REPLACE FUNCTION fencecache.find_bulk_refusal(own_number bigint) RETURNS text
 LANGUAGE plpgsql AS $$
 DECLARE
   cached fencecache.cached_table;
@@ -149,8 +170,9 @@ BEGIN
     END IF;
     -- The floor is read after the check, since a round can run in between.
     PERFORM fencecache.require_recorded_changes(cached, fencecache.is_tracked(cached));
-    IF own_number <= (SELECT permit_floor FROM fencecache.cached_table WHERE key_prefix = cached.key_prefix)
-       OR EXISTS (
+    IF own_number <= (SELECT permit_floor FROM fencecache.cached_table WHERE key_prefix = cached.key_prefix) THEN
+      RETURN 'EXPIRED_PERMIT';
+    ELSIF EXISTS (
          SELECT FROM (SELECT cached.key_prefix WHERE cached.definition::json ->> 'kind' <> 'view'
                       UNION ALL
                       SELECT fencecache.get_edit_prefix(trigger_function) FROM fencecache.source_table
@@ -161,10 +183,10 @@ BEGIN
            UNION ALL
            SELECT FROM fencecache.write_summary WHERE key BETWEEN prefix AND end_key AND edit_number > own_number
            LIMIT 1) later_edit) THEN
-      RETURN true;
+      RETURN 'SUPERSEDED_PERMIT';
     END IF;
   END LOOP;
-  RETURN false;
+  RETURN NULL;
 END $$;
 
 -- Gives the applied writes, whose outbox rows have the parallel write_ids, their permits' numbers.

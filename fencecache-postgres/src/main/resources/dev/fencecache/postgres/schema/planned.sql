@@ -156,9 +156,9 @@ BEGIN
     IF fencecache.has_deferrable_triggers() AND plan.runs_user_code THEN
       RAISE serialization_failure USING MESSAGE = 'a deferrable trigger was created after the plan';
     ELSIF w.permit_number <> -1 AND (
-            (own.has_others AND fencecache.has_superseded_indirect_write(ARRAY[w]))
-            OR (has_unrecorded_keys AND fencecache.has_superseded_bulk_write(w.permit_number))) THEN
-      RAISE SQLSTATE '40F01' USING MESSAGE = 'a trigger or cascade wrote a row that has a later edit';
+            (own.has_others AND fencecache.find_indirect_refusal(ARRAY[w]) IS NOT NULL)
+            OR (has_unrecorded_keys AND fencecache.find_bulk_refusal(w.permit_number) IS NOT NULL)) THEN
+      RAISE SQLSTATE '40F01' USING MESSAGE = 'a trigger or cascade wrote a row that has a later edit or permit_floor';
     END IF;
   END IF;
   is_exact := current_setting('fencecache.planned_result') = 'exact' AND own.write_count = 1;

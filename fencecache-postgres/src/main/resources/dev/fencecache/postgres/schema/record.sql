@@ -31,6 +31,16 @@ BEGIN
       FROM unnest(column_numbers) column_number) THEN table_id END;
 END $$;
 
+-- Whether member_id is table_id or one of its partitions, at any depth. table_id can be NULL.
+CREATE OR REPLACE FUNCTION fencecache.is_member_table(member_id oid, table_id oid) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF member_id = table_id THEN
+    RETURN true;
+  END IF;
+  RETURN EXISTS (SELECT FROM pg_partition_ancestors(member_id) WHERE relid = table_id);
+END $$;
+
 CREATE OR REPLACE FUNCTION fencecache.record_renumbered_write(prefixes text[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -119,6 +129,7 @@ END $$;
 
 -- Computes a trigger's keys after a migration, which must not make the user's writes fail. Each
 -- query yields two keys of its prefix. If it no longer fits the table, every key counts as written.
+-- A query for edit keys has, in place of a prefix, the edit key that all rows then share.
 CREATE OR REPLACE FUNCTION fencecache.evaluate_keys(
   old_row anyelement, new_row anyelement, prefixes text[], queries text[]) RETURNS text[]
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -130,8 +141,12 @@ BEGIN
     BEGIN
       EXECUTE queries[index] INTO pair USING old_row, new_row;
     EXCEPTION WHEN undefined_column OR undefined_function THEN
-      pair := ARRAY[NULL, NULL];
-      PERFORM fencecache.record_bulk_write(prefixes[index:index]);
+      IF fencecache.is_edit_key(prefixes[index]) THEN
+        pair := ARRAY[NULL, prefixes[index]];
+      ELSE
+        pair := ARRAY[NULL, NULL];
+        PERFORM fencecache.record_bulk_write(prefixes[index:index]);
+      END IF;
     END;
     keys := keys || pair;
   END LOOP;

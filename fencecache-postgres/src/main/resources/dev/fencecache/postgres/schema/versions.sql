@@ -16,11 +16,10 @@ CREATE OR REPLACE FUNCTION fencecache.get_edit_prefix(trigger_function text) RET
   SELECT pg_catalog.textcat('__fencecache:edit/', pg_catalog.right(trigger_function, 8))
 $$;
 
--- A hash bounds the key's length. A collision can only make a write superseded.
-CREATE OR REPLACE FUNCTION fencecache.format_edit_key(trigger_function text, row_key text) RETURNS text
+-- A collision of row_hash can only make a write superseded.
+CREATE OR REPLACE FUNCTION fencecache.format_edit_key(trigger_function text, row_hash bigint) RETURNS text
 LANGUAGE sql IMMUTABLE AS $$
-  SELECT pg_catalog.textcat(fencecache.get_edit_prefix(trigger_function),
-                            pg_catalog.to_hex(pg_catalog.hashtextextended(row_key COLLATE pg_catalog."C", 0::bigint)))
+  SELECT pg_catalog.textcat(fencecache.get_edit_prefix(trigger_function), pg_catalog.to_hex(row_hash))
 $$;
 
 -- Returns the odd number between the last draw and the next. It draws none, because nextval would
