@@ -46,6 +46,7 @@ final class BatchCall implements DelayListener {
   // Null until the first backup read. A key maps to null while its read is in progress.
   private @Nullable Map<Key, @Nullable ViewOutcome> backupOutcomes;
   private int pendingBackupCount;
+  private boolean hasHistoryChanged;
   private @Nullable List<ViewOutcome> sharedOutcomes;
 
   /** {@code timeoutNanos} is the call's whole timeout. */
@@ -122,7 +123,7 @@ final class BatchCall implements DelayListener {
                 outcomes -> {
                   requireNonNull(backupOutcomes).put(key, outcomes.get(0));
                   pendingBackupCount--;
-                  completeIfFinished();
+                  completeIfFinished(outcomes.get(0));
                 }));
   }
 
@@ -163,13 +164,22 @@ final class BatchCall implements DelayListener {
         requirement,
         outcomes -> {
           sharedOutcomes = outcomes;
-          completeIfFinished();
+          completeIfFinished(outcomes.get(0));
         });
   }
 
-  /** A backup read is awaited, because its error can be the only report of a history change. */
-  private void completeIfFinished() {
-    if (sharedOutcomes == null || pendingBackupCount > 0) {
+  /**
+   * A backup read is awaited, because its error can be the only report of a history change. Such an
+   * error ends the call at once.
+   *
+   * @param latestOutcome one outcome of the read that has just ended
+   */
+  private void completeIfFinished(ViewOutcome latestOutcome) {
+    if (latestOutcome.error() instanceof HistoryChangedException change) {
+      hasHistoryChanged = true;
+      failKeys(change);
+    }
+    if (hasHistoryChanged || sharedOutcomes == null || pendingBackupCount > 0) {
       return;
     }
     var results = new ArrayList<KeyResult>(keys.size());
@@ -177,10 +187,6 @@ final class BatchCall implements DelayListener {
       ViewOutcome outcome = sharedOutcomes.get(index);
       if (backupOutcomes != null) {
         outcome = selectOutcome(outcome, backupOutcomes.get(keys.get(index)));
-        if (outcome.error() instanceof HistoryChangedException change) {
-          failKeys(change);
-          return;
-        }
       }
       results.add(new KeyResult(outcome));
     }
@@ -197,11 +203,6 @@ final class BatchCall implements DelayListener {
   /** Either outcome can have expired while the other was awaited. */
   private ViewOutcome selectOutcome(ViewOutcome shared, @Nullable ViewOutcome backup) {
     List<ViewOutcome> candidates = backup == null ? List.of(shared) : List.of(backup, shared);
-    for (ViewOutcome candidate : candidates) {
-      if (candidate.error() instanceof HistoryChangedException) {
-        return candidate;
-      }
-    }
     FenceCacheException error = null;
     for (ViewOutcome candidate : candidates) {
       ExpandedView view =

@@ -97,6 +97,24 @@ class CallDeadlineTest {
     assertThat(cluster.awaitFailure(future)).isInstanceOf(FenceCacheException.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"locked", "locked_page"})
+  void reportsHistoryChangeOnceWithoutAwaitingSlowKey(String slowKey) {
+    Session session = client.openSession();
+    cluster.commitText(session, "row", "lost");
+    database.restoreEmptyBackup();
+    database.putTemplate("locked_page", "[<locked_part>]");
+    cluster.advanceMillis(500);
+
+    var future = session.getAllAsync(List.of("row", slowKey));
+    cluster.advanceMillis(TOLERANCE_MILLIS);
+
+    assertThat(formatResults(future)).containsExactly("error", "error");
+    assertThat(future.join().get(1).getError()).isInstanceOf(HistoryChangedException.class);
+    cluster.advanceMillis(2 * DEFAULT_TIMEOUT_MILLIS);
+    assertThat(cluster.awaitFailure(session.getAsync("row"))).isNull();
+  }
+
   @Test
   void failsEveryKeyIfHistoryChangesDuringBackupReads() {
     var future = client.getAllAsync(List.of("row", "locked", "page", "locked_page"));

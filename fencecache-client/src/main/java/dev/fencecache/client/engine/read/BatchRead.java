@@ -8,6 +8,7 @@ import dev.fencecache.client.engine.operation.Operation;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.runtime.Clock;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,7 +40,9 @@ final class BatchRead extends DeadlineQueue.Entry {
   private int pendingCount;
   private boolean scheduled;
   private boolean delayed;
-  private @Nullable HistoryChangedException historyChange;
+
+  /** The history whose start has failed the batch, while other reads can be in progress. */
+  private long failedHistoryId = LogPosition.NO_HISTORY;
 
   BatchRead(
       Reader reader,
@@ -89,10 +92,6 @@ final class BatchRead extends DeadlineQueue.Entry {
 
   /** Reads the keys that have no valid outcome, or delivers the outcomes if there is none. */
   private void runRound() {
-    if (historyChange != null) {
-      // The other keys may have been read after the session discarded its lost floors.
-      Arrays.fill(outcomes, new ReadOutcome(null, historyChange));
-    }
     long nowNanos = clock.readNanos();
     long nowWallMillis = clock.readWallMillis();
     var reads = new ArrayList<Operation>();
@@ -128,7 +127,25 @@ final class BatchRead extends DeadlineQueue.Entry {
     return true;
   }
 
+  /**
+   * Fails every key at once. The session may have discarded its lost floors, so the error must not
+   * wait for a slow key: the caller could leave meanwhile, and make its next call.
+   */
+  private void failKeys(HistoryChangedException change) {
+    long historyId = reader.prober.getWindow().historyId;
+    if (failedHistoryId == LogPosition.NO_HISTORY) {
+      failedHistoryId = historyId;
+      Arrays.fill(outcomes, new ReadOutcome(null, change));
+      runRound();
+    } else if (historyId != failedHistoryId) {
+      session.restoreLoss(change);
+    }
+  }
+
   private void setOutcome(int index, ReadOutcome outcome) {
+    if (failedHistoryId != LogPosition.NO_HISTORY) {
+      return;
+    }
     outcomes[index] = outcome;
     if (--pendingCount == 0) {
       runRound();
@@ -160,9 +177,10 @@ final class BatchRead extends DeadlineQueue.Entry {
     @Override
     public void onFailure(FenceCacheException error) {
       if (error instanceof HistoryChangedException change) {
-        historyChange = change;
+        failKeys(change);
+      } else {
+        setOutcome(index, new ReadOutcome(null, error));
       }
-      setOutcome(index, new ReadOutcome(null, error));
     }
   }
 }
