@@ -8,7 +8,6 @@ import dev.fencecache.client.engine.operation.Operation;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.core.data.Key;
-import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.runtime.Clock;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,9 +39,7 @@ final class BatchRead extends DeadlineQueue.Entry {
   private int pendingCount;
   private boolean scheduled;
   private boolean delayed;
-
-  /** The history whose start has failed the batch, while other reads can be in progress. */
-  private long failedHistoryId = LogPosition.NO_HISTORY;
+  private boolean hasHistoryChanged;
 
   BatchRead(
       Reader reader,
@@ -132,18 +129,15 @@ final class BatchRead extends DeadlineQueue.Entry {
    * wait for a slow key: the caller could leave meanwhile, and make its next call.
    */
   private void failKeys(HistoryChangedException change) {
-    long historyId = reader.prober.getWindow().historyId;
-    if (failedHistoryId == LogPosition.NO_HISTORY) {
-      failedHistoryId = historyId;
+    if (!hasHistoryChanged) {
+      hasHistoryChanged = true;
       Arrays.fill(outcomes, new ReadOutcome(null, change));
       runRound();
-    } else if (historyId != failedHistoryId) {
-      session.restoreLoss(change);
     }
   }
 
   private void setOutcome(int index, ReadOutcome outcome) {
-    if (failedHistoryId != LogPosition.NO_HISTORY) {
+    if (hasHistoryChanged) {
       return;
     }
     outcomes[index] = outcome;
@@ -167,6 +161,11 @@ final class BatchRead extends DeadlineQueue.Entry {
         scheduled = true;
         reader.scheduler.deadlines.schedule(BatchRead.this, delayListener.getDelayedAtNanos());
       }
+    }
+
+    @Override
+    public boolean isAwaited() {
+      return !hasHistoryChanged;
     }
 
     @Override

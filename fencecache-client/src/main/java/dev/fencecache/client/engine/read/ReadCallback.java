@@ -8,6 +8,11 @@ public interface ReadCallback {
   /** Runs on the event loop if the read gets there, before its outcome. */
   default void onStart() {}
 
+  /** Returns false once the outcome would be ignored. Runs on the event loop. */
+  default boolean isAwaited() {
+    return true;
+  }
+
   void onAnswer(FreshAnswer answer);
 
   void onFailure(FenceCacheException error);

@@ -84,6 +84,14 @@ final class ReadOperation extends RoutedOperation {
     this.callback = callback;
   }
 
+  /** An ignored outcome does not tell the caller of the change, so it is left for the next call. */
+  @Override
+  protected boolean detectHistoryChange(ProbeWindow window) {
+    return callback.isAwaited()
+        ? super.detectHistoryChange(window)
+        : !session.tryEnterHistory(window);
+  }
+
   @Override
   protected void sendAttempt(ProbeWindow window) {
     LogPosition minimum = requirement.minimum();
