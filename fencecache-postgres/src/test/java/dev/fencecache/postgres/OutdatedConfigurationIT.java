@@ -18,6 +18,7 @@ import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.local.LocalServer;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,13 +73,15 @@ class OutdatedConfigurationIT extends PostgresFixture {
     TestOrigin origin = startOriginWithFile(nodeId, instances);
 
     waitUntil(() -> origin.hasProblem(Problem.OUTDATED_FILE));
+    // The first poll reports the problem, which can precede the origin's first round.
+    origin.assertRefusesProbes(Duration.ofSeconds(2));
     assertThat(queryLong(connection, historyQuery)).isEqualTo(historyId);
-    assertThat(origin.canProbe()).isFalse();
 
     storeMemberList(connection, 3, STANDBY_ID, FINGERPRINT, CLUSTER_ID);
     origin.adoptMembership(createMembership(3, STANDBY_ID));
     assertThat(origin.listProblems()).contains(Problem.OUTDATED_FILE);
-    assertThat(origin.canProbe()).as("probe after the id is reused").isFalse();
+    origin.assertRefusesProbes(Duration.ofSeconds(2));
+    assertThat(queryLong(connection, historyQuery)).isEqualTo(historyId);
   }
 
   @Test

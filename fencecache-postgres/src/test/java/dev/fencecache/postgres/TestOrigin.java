@@ -192,6 +192,15 @@ final class TestOrigin implements AutoCloseable {
         .join();
   }
 
+  /** Asserts that no probe succeeds for {@code duration}, which should span several rounds. */
+  void assertRefusesProbes(Duration duration) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    do {
+      assertThat(canProbe()).as("canProbe").isFalse();
+      Thread.sleep(20);
+    } while (System.nanoTime() - startNanos < duration.toNanos());
+  }
+
   CompletableFuture<Answer> startRead(String key) {
     return this.<List<Answer>>startCall(
             (target, callback) -> target.read(List.of(Key.of(key)), callback))

@@ -16,6 +16,7 @@ import dev.fencecache.postgres.local.LocalServer;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -180,6 +181,8 @@ class WriterEndpointIT extends PostgresFixture {
     assertThat(origin.canProbe()).isFalse();
     server.stop();
     server.start();
+    origin.assertRefusesProbes(Duration.ofSeconds(3));
+    waitUntil(() -> origin.hasProblem(Problem.REPLACED));
     server.runSql(CONFIRM_SQL);
     waitUntil(origin::canProbe);
   }
