@@ -44,12 +44,16 @@ public final class BulkWriter implements AutoCloseable {
   private static final String BLOCKED_SESSION_QUERY =
       "SELECT pid FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))";
 
-  /** The commit waits for the synchronous standbys, whatever the role has set. */
+  /**
+   * The commit is local, and the guard then waits for the standbys without row locks: PostgreSQL
+   * does not end a wait whose client has exited. The guard does not wait for replay, so {@code
+   * remote_apply} is kept.
+   */
   private static final String PREPARE_COMMIT_SQL =
       """
       SELECT definition_id = ?::uuid AS has_same_tables, set_config('client_min_messages', 'warning', true),
              set_config('synchronous_commit', CASE current_setting('synchronous_commit')
-                          WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true)
+                          WHEN 'remote_apply' THEN 'remote_apply' ELSE 'local' END, true)
         FROM fencecache.installation
       """;
 

@@ -3,6 +3,7 @@ package dev.fencecache.postgres;
 import static dev.fencecache.postgres.TestOrigin.createWrite;
 import static dev.fencecache.postgres.TestOrigin.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
@@ -79,6 +80,33 @@ class AbandonedSessionIT extends PostgresFixture {
 
     assertThat(Migration.planAfter(openSession(), "INSERT INTO product VALUES (4)", _ -> "planned"))
         .isEqualTo("planned");
+  }
+
+  @Test
+  void holdsNoRowLockWhileImportWaitsForStandby() throws SQLException {
+    var guard = createGuard(List.of(createInstance(PRIMARY_ID, server)));
+    try (var writer = new BulkWriter(guard, Duration.ofMinutes(1))) {
+      assertThat(writer.addWrites(List.of(createWrite("product:1", "{}")))).isNull();
+      server.changeSetting("synchronous_standby_names", "absent");
+      Connection session = openSession();
+      waitUntil(() -> startUpdate(session, UPDATE_SQL + 2));
+      var commit = new FutureTask<>(() -> catchThrowable(writer::commit));
+      Thread.startVirtualThread(commit);
+      waitUntil(() -> queryLong(connection, WAITER_QUERY) == 2);
+
+      Sql.runStatements(
+          openSession(),
+          "SET synchronous_commit = local; SELECT FROM product WHERE id = 1 FOR UPDATE NOWAIT");
+
+      waitUntil(
+          () -> {
+            queryLong(
+                connection,
+                "SELECT count(pg_cancel_backend(pid)) FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
+            return commit.isDone();
+          });
+      assertThat(commit.resultNow()).isInstanceOf(BulkWriter.UnknownOutcomeException.class);
+    }
   }
 
   private Connection openSessionAs(String applicationName) throws SQLException {
