@@ -128,11 +128,8 @@ final class CsvSource implements RowSource {
     if (byteaColumn != null && valueColumn != null) {
       String cell = record.get(header.names().indexOf(valueColumn));
       return mapping.createRow(lineNumber, key, PostgresTarget.decodeBytea(lineNumber, cell));
-    } else if (cellsByName.containsKey(byteaColumn)) {
-      throw new InputException(
-          lineNumber,
-          "the table stores each value in its column \"%1$s\", which the whole record would replace; pass --value-column=%1$s"
-              .formatted(byteaColumn));
+    } else if (byteaColumn != null && cellsByName.containsKey(byteaColumn)) {
+      throw PostgresTarget.createWholeRecordError(lineNumber, byteaColumn);
     }
     if (valueColumn != null && !mapping.isTableColumn(target, lineNumber, key, valueColumn)) {
       return mapping.createRow(lineNumber, key, cellsByName.getOrDefault(valueColumn, ""));

@@ -113,7 +113,12 @@ record JsonLinesSource(TextFile file, ColumnMapping mapping, @Nullable PostgresT
       shapeCheck.checkValue(lineNumber, names, valueIndex);
     }
     if (valueIndex == ColumnMapping.NOT_FOUND) {
-      return mapping.createRow(lineNumber, key.text(), formatObject(fields));
+      Row row = mapping.createRow(lineNumber, key.text(), formatObject(fields));
+      String byteaColumn = target == null ? null : target.findValueColumn(row.key());
+      if (byteaColumn != null && names.contains(byteaColumn)) {
+        throw PostgresTarget.createWholeRecordError(lineNumber, byteaColumn);
+      }
+      return row;
     }
     if (fields.get(valueIndex).type() == JsonToken.VALUE_NULL) {
       throw new InputException(lineNumber, "the value is null; import does not delete rows");

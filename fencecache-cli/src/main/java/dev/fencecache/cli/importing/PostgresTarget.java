@@ -86,6 +86,14 @@ final class PostgresTarget implements AutoCloseable {
     return writer.findValueColumn(Key.of(key));
   }
 
+  /** Returns the error for a record that has the table's value column among its fields. */
+  static InputException createWholeRecordError(long lineNumber, String valueColumn) {
+    return new InputException(
+        lineNumber,
+        "the table stores each value in its column \"%1$s\", which the whole record would replace; pass --value-column=%1$s"
+            .formatted(valueColumn));
+  }
+
   /** Returns the bytes that {@code COPY} stores for a CSV cell of a {@code bytea} column. */
   static byte[] decodeBytea(long lineNumber, @Nullable String cell) {
     if (cell == null) {

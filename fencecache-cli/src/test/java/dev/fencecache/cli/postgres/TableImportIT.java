@@ -117,6 +117,7 @@ class TableImportIT extends DatabaseFixture {
     importDocuments("id,value\na,x\\101\n").assertError(2, "line 2", "backslash");
     importDocuments("id,value\na,\n").assertError(2, "line 2", "NULL");
     importDocuments("id,body\na,\\x01\n").assertError(2, "--value-column=body");
+    importDocuments("{\"id\": \"b\", \"body\": \"x\"}\n").assertError(2, "--value-column=body");
 
     assertThat(
             countRows("document WHERE (id, body) IN (('a', '\\x00ff'), ('b', 'Hello'), ('c', ''))"))
