@@ -58,5 +58,7 @@ We suspected that each pause of the machine made the connections plan that secon
 
 The cost per key includes a statement's fixed cost. If that alone stays above 250 ms, a table's queries shrink to one key.
 
-A locked table, or one whose keys take over 50 ms each, refuses with `UNAVAILABLE`, so that the client does not back off from other tables. The
-client then retries until its own timeout.
+An isolated table refuses with `UNAVAILABLE`, so that the client does not back off from other tables. The client then retries until its own
+timeout. A refusal that is final for one read would fail sooner, but it needs a new `RefusalReason`, which older clients cannot decode.
+
+A statement's measured duration includes its wait in `LockTableShare`, so the queue of a table with very many partitions underestimates its capacity.

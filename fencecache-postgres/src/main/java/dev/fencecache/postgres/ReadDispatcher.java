@@ -271,6 +271,11 @@ final class ReadDispatcher {
     void refuseRead(PendingRead read) {
       read.failOrDecline(ErrorCode.OVERLOADED, "too many reads await PostgreSQL");
     }
+
+    @Override
+    void expireRead(PendingRead read) {
+      read.failOrDecline(ErrorCode.UNAVAILABLE, "the read has waited too long for PostgreSQL");
+    }
   }
 
   private final class TableQueue extends ReadQueue {
@@ -287,15 +292,12 @@ final class ReadDispatcher {
     }
 
     /**
-     * Only inexpensive keys show that the server is overloaded. For the others, {@code OVERLOADED}
-     * would make the client refuse its reads of other tables too.
+     * A full queue shows only that this table's connections are busy. {@code OVERLOADED} would make
+     * the client refuse its reads of other tables too.
      */
     RequestError createRefusal() {
       return RequestError.of(
-          state == TableState.LOCKED || getKeyCostNanos() > SLOW_STATEMENT_NANOS
-              ? ErrorCode.UNAVAILABLE
-              : ErrorCode.OVERLOADED,
-          definition.describeName() + " is locked or slow");
+          ErrorCode.UNAVAILABLE, definition.describeName() + " is locked or slow");
     }
 
     /** On a standby, one waiting read suffices to notice the end of a lock. */
@@ -343,6 +345,11 @@ final class ReadDispatcher {
       reader.countFailedRead(definition);
       RequestError refusal = createRefusal();
       read.failOrDecline(refusal.code(), refusal.detail());
+    }
+
+    @Override
+    void expireRead(PendingRead read) {
+      refuseRead(read);
     }
   }
 }

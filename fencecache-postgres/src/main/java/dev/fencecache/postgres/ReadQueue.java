@@ -76,7 +76,11 @@ abstract class ReadQueue {
   /** Runs {@code query}, and later calls {@link #finishQuery}. */
   abstract void runQuery(Query query);
 
+  /** Refuses a new read because the queue is full. */
   abstract void refuseRead(PendingRead read);
+
+  /** Ends a read that has waited too long. A stall causes that too, so it is no overload. */
+  abstract void expireRead(PendingRead read);
 
   final boolean isIdle() {
     return queryCount == 0 && reads.isEmpty() && deferredReads.isEmpty();
@@ -95,9 +99,12 @@ abstract class ReadQueue {
     keyCostNanos = Math.max(1, nanos);
   }
 
-  /** Returns the keys that one connection reads in {@link ReadAdmission#TARGET_DELAY_NANOS}. */
+  /**
+   * Returns the keys that one connection reads in {@link ReadAdmission#TARGET_DELAY_NANOS}. The
+   * cost per key includes a statement's fixed cost, so only rounding up lets small queries grow.
+   */
   final long computeKeyCapacity() {
-    return Math.max(1, ReadAdmission.TARGET_DELAY_NANOS / keyCostNanos);
+    return Math.ceilDiv(ReadAdmission.TARGET_DELAY_NANOS, keyCostNanos);
   }
 
   /** Returns whether a new read is refused. A standby keeps no backlog: it has substitutes. */
@@ -232,7 +239,7 @@ abstract class ReadQueue {
   private void refuseExpiredReads(long nowNanos) {
     while (!reads.isEmpty()
         && ReadAdmission.isExpired(nowNanos - reads.getFirst().arrivalNanos())) {
-      refuseRead(removeFirstRead());
+      expireRead(removeFirstRead());
     }
   }
 

@@ -143,6 +143,43 @@ class ReadDispatcherTest {
     assertThat(outcomes).allMatch(outcome -> outcome.latency.toMillis() < 10);
   }
 
+  @Test
+  void reportsNoOverloadForReadsThatExpireDuringStall() {
+    stallServer(Duration.ofMillis(2300));
+
+    assertUnavailableButNotOverloaded(product.startReads(100, 3), 3);
+  }
+
+  @Test
+  void reportsNoOverloadForReadsThatExpireAtEndOfLock() {
+    product.lockEndNanos = process.readNanos() + Duration.ofMillis(1850).toNanos();
+
+    assertUnavailableButNotOverloaded(product.startReads(1000, 1), 1);
+  }
+
+  @Test
+  void reportsNoOverloadForFullQueueOfIsolatedTable() {
+    product.keyCost = Duration.ofMillis(30);
+
+    assertUnavailableButNotOverloaded(product.startReads(400, 5), 5);
+  }
+
+  @Test
+  void enlargesQueriesOfStatementWithHighFixedCost() {
+    product.statementCost = Duration.ofMillis(140);
+    product.startReads(2, 2);
+    runMillis(2000);
+    product.startReads(300, 6);
+    runMillis(2000);
+
+    assertAllUseful(product.startReads(100, 3), 3);
+  }
+
+  private void assertUnavailableButNotOverloaded(List<Outcome> outcomes, int remainingSeconds) {
+    runMillis(remainingSeconds * 1000L + ReadLimit.TIMEOUT.toMillis());
+    assertThat(outcomes.stream().map(Outcome::status).distinct()).containsOnly("OK", "UNAVAILABLE");
+  }
+
   private void assertAllUseful(List<Outcome> outcomes, int remainingSeconds) {
     runMillis(remainingSeconds * 1000L + ReadLimit.TIMEOUT.toMillis());
     assertThat(outcomes).isNotEmpty().filteredOn(outcome -> !outcome.isUseful()).isEmpty();
@@ -163,6 +200,7 @@ class ReadDispatcherTest {
   private final class FakeTable {
     final Definition definition;
     Duration keyCost = Duration.ofNanos(20_000);
+    Duration statementCost = Duration.ZERO;
 
     /** The further cost of a key that is planned by itself. */
     Duration prunedKeyCost = Duration.ZERO;
@@ -213,6 +251,7 @@ class ReadDispatcherTest {
       long durationNanos =
           Math.max(0, stallEndNanos - process.readNanos())
               + lockNanos
+              + statementCost.toNanos()
               + keys.size() * (waitsForLock ? keyCost.plus(prunedKeyCost) : keyCost).toNanos();
       boolean isLocked = lockNanos > lockTimeoutNanos;
       boolean isCancelled = durationNanos > timeoutNanos && stallEndNanos <= process.readNanos();
