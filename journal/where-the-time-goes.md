@@ -12,6 +12,7 @@ The machines are rented VMs, joined by a software tunnel with a round trip of 2 
 4. Is the rate per node at 256 nodes within 90% of that at 32? Does `growth.json` hold with few large nodes and clients? (401 and 144 machines; the answers are in [Runs on separate machines](many-machines.md#256-nodes-against-32))
 5. What do the changes since the first measurement gain? (115 machines)
 6. What does the final build achieve at scale 1, and with half of the writes, beside `--system echo` and `--system none` on the same machines? Are the clients' own refusals gone? Why did 32% of reads fail in `hot_keys` at scale 1? (59 machines)
+7. With less work on the primary, do 8 cores carry scale 1, and do reads still fail while standbys lag and when a zone returns? One machine cannot tell, since its primary can use any core and its clients share theirs with the servers. (59 machines: ea6ee852 with the same runner, the new build, `--system none` and `--system echo`)
 
 ## How it is counted
 
