@@ -39,6 +39,20 @@ class ZoneRunIT {
     assertEveryPageIsScored(readReport());
   }
 
+  /** A wrong version in a receipt would make the reads of that write violations. */
+  @Test
+  void computesTheVersionsOfSqlWritesAfterTheRun() throws IOException {
+    Path workloadFile = directory.resolve("only_sql.json");
+    Files.writeString(
+        workloadFile,
+        Files.readString(WORKLOAD_FILE).replace("\"sql_share\": 0.8", "\"sql_share\": 1"));
+
+    CommandResult.runCommand("run", workloadFile, "--database=postgres", "--output", directory)
+        .assertSuccess();
+
+    assertThat(readReport().required("acknowledged_write_count").asLong()).isPositive();
+  }
+
   @Test
   void runsTheWritesAloneAsTheControl() throws IOException {
     CommandResult.runCommand(

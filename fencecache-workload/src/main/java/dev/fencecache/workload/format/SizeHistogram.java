@@ -41,6 +41,10 @@ public final class SizeHistogram {
     return getMax();
   }
 
+  public int getMin() {
+    return findValue(0);
+  }
+
   public int getMax() {
     return buckets.stream()
         .filter(bucket -> bucket.weight() > 0)

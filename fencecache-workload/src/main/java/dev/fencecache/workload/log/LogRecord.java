@@ -41,7 +41,20 @@ public sealed interface LogRecord {
       long endMicros,
       int keyCount,
       List<Row> rows)
-      implements LogRecord {}
+      implements LogRecord {
+    public Operation withRows(List<Row> newRows) {
+      return new Operation(
+          write,
+          outcome,
+          streamIndex,
+          sessionIndex,
+          scheduledMicros,
+          startMicros,
+          endMicros,
+          keyCount,
+          newRows);
+    }
+  }
 
   /** One key of an {@link Operation}. */
   record Row(int id, long valueHash, long historyId, long version) {

@@ -13,6 +13,7 @@ import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.generator.TransactionWriter;
 import dev.fencecache.workload.postgres.MachineServers;
 import dev.fencecache.workload.postgres.PostgresWorkloadDatabase;
+import dev.fencecache.workload.postgres.ReceiptResolver;
 import dev.fencecache.workload.postgres.SqlWriter;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -58,6 +59,14 @@ public enum DatabaseKind {
       case BUILTIN -> Optional.empty();
       case POSTGRES -> Optional.of(new SqlWriter(workload, deployment, installed));
     };
+  }
+
+  /** Returns a resolver if the SQL writers' receipts get their versions only after the run. */
+  public Optional<ReceiptResolver> createReceiptResolver(
+      Workload workload, Deployment deployment, boolean installed) {
+    return this == POSTGRES && installed
+        ? ReceiptResolver.createResolver(workload, deployment)
+        : Optional.empty();
   }
 
   /** Returns whether a write's version is the position of its outbox record. */

@@ -39,7 +39,8 @@ final class WorkloadTable implements WorkloadSchema {
 
   private static final int LOADER_COUNT = 4;
 
-  // For the checker only. It has no row between a crash or promotion and the new history's start.
+  // For the checker, in workloads that OutboxCopy does not support. It has no row between a crash
+  // or promotion and the new history's start.
   private static final String VERSION_QUERY =
       "SELECT history_id, version FROM fencecache.find_write_version(VARIADIC ?::text[]);";
 
@@ -48,6 +49,7 @@ final class WorkloadTable implements WorkloadSchema {
 
   private final KeyFormat keyFormat;
   private final boolean installed;
+  private final boolean copiesOutbox;
   private final boolean hasJsonValues;
   // The primary key, the column that a write changes, and any that it keeps.
   private final List<Column> columns;
@@ -56,6 +58,7 @@ final class WorkloadTable implements WorkloadSchema {
 
   WorkloadTable(Workload workload, boolean installed) {
     this.installed = installed;
+    copiesOutbox = installed && OutboxCopy.supportsWorkload(workload);
     Workload.Keyspace keyspace = workload.keyspace();
     KeyFormat format = new KeyFormat(keyspace.keyFormat());
     keyFormat = format;
@@ -116,6 +119,9 @@ final class WorkloadTable implements WorkloadSchema {
         "CREATE TABLE item (%s, PRIMARY KEY (id))"
             .formatted(joinColumns(column -> column.name() + " " + column.type() + " NOT NULL")));
     loadRows(new JdbcUrl(connection.getMetaData().getURL()), rows);
+    if (copiesOutbox) {
+      Sql.runStatements(connection, OutboxCopy.CREATE_SQL);
+    }
     if (installed) {
       new Installer(connection)
           .installTables(
@@ -125,7 +131,7 @@ final class WorkloadTable implements WorkloadSchema {
     Sql.runStatements(connection, "VACUUM ANALYZE item");
   }
 
-  /** The version query is planned once, while its tables are still empty. */
+  /** The checker's statement is planned once, while its tables are still empty. */
   @Override
   public void prepareSession(Connection connection) throws SQLException {
     Sql.runStatements(
@@ -162,6 +168,13 @@ final class WorkloadTable implements WorkloadSchema {
     if (!installed) {
       Sql.runStatements(connection, statements + "COMMIT", parameters.toArray());
       return LogRecord.Row.fromReceipt(commit, 0, _ -> LogRecord.NO_VERSION);
+    }
+    if (copiesOutbox) {
+      long receiptId = ReceiptResolver.createReceiptId();
+      parameters.add(receiptId);
+      Sql.runStatements(
+          connection, statements + OutboxCopy.COPY_SQL + "COMMIT", parameters.toArray());
+      return ReceiptResolver.createUnresolvedRows(commit, receiptId);
     }
     String[] keys =
         commit.rows().stream().map(write -> keyFormat.formatKey(write.id())).toArray(String[]::new);

@@ -19,6 +19,7 @@ import dev.fencecache.workload.log.RunClock;
 import dev.fencecache.workload.log.RunLogs;
 import dev.fencecache.workload.plan.DatabaseKind;
 import dev.fencecache.workload.plan.RunPlan;
+import dev.fencecache.workload.postgres.ReceiptResolver;
 import dev.fencecache.workload.process.ManagedProcess;
 import dev.fencecache.workload.traffic.Table;
 import java.io.IOException;
@@ -51,6 +52,7 @@ final class LoadGroup implements AutoCloseable {
   private final List<GeneratorProcess> generators = new ArrayList<>();
   private final List<ManagedProcess> gateways = new ArrayList<>();
   private @Nullable OutboxAudit audit;
+  private @Nullable ReceiptResolver receiptResolver;
 
   LoadGroup(RunPlan plan, Deployment deployment, List<Integer> clientIndexes, RunLogs logs)
       throws IOException {
@@ -68,6 +70,11 @@ final class LoadGroup implements AutoCloseable {
 
   /** Starts the clients and their hosts' gateways, and returns them once all are connected. */
   List<ManagedProcess> startGenerators(ClusterDirectory directory) throws IOException {
+    receiptResolver =
+        plan.options()
+            .database()
+            .createReceiptResolver(workload, deployment, plan.options().usesOrigins())
+            .orElse(null);
     if (plan.options().usesGateways()) {
       for (int hostIndex :
           clientIndexes.stream().map(workload.topology()::findHost).distinct().toList()) {
@@ -119,7 +126,7 @@ final class LoadGroup implements AutoCloseable {
     return generators.stream().flatMap(generator -> generator.listOutages().stream()).toList();
   }
 
-  /** Stops the clients, completes the audit and reads the written rows back. */
+  /** Stops the clients, reads the written rows back, and completes the audit and the receipts. */
   CheckSettings finishLogs(
       RunClock clock, FaultLog faultLog, List<String> problems, List<String> warnings)
       throws IOException {
@@ -152,6 +159,10 @@ final class LoadGroup implements AutoCloseable {
       }
     } catch (CompletionException e) {
       problems.add("the database did not answer after the run: " + e.getCause());
+    }
+    if (receiptResolver != null) {
+      receiptResolver.resolveReceipts(
+          clientIndexes.stream().map(logs::getClientLog).toList(), problems);
     }
     return new CheckSettings(
         clientIndexes, faultLog, plan.options().database().hasExactPositions(), auditComplete, 0);

@@ -26,7 +26,9 @@ public final class Values {
   /** The tag of the rows loaded before the run. */
   public static final long INITIAL_TAG = 0;
 
-  private static final int TAG_BYTES = 5;
+  /** Two writes of shorter values can have the same bytes. */
+  public static final int TAG_BYTES = 5;
+
   private static final int LENGTH_BITS = 21;
   static final int SLICE_OFFSET_COUNT = 1 << 18;
   private static final Hasher64 HASHER = Hashing.komihash5_0();
