@@ -8,6 +8,7 @@ import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.ReadQueue.Query;
 import dev.fencecache.postgres.RowQuery.Behind;
 import dev.fencecache.postgres.RowQuery.Blocked;
+import dev.fencecache.postgres.RowQuery.LockLimit;
 import dev.fencecache.postgres.RowQuery.Measurement;
 import dev.fencecache.postgres.RowQuery.Result;
 import dev.fencecache.postgres.RowQuery.Sequenced;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Reads share one queue, whose statements time out quickly. Background batches have another,
  * because each takes as long as ten misses. A table or view is isolated, in a queue of its own,
- * exactly while its last statement was locked or slow. Confined to the event loop.
+ * exactly while its last statement was locked or slow, or PostgreSQL's lock table has room for too
+ * few of its statements. Confined to the event loop.
  */
 final class ReadDispatcher {
   private static final int SHARED_QUERY_COUNT = 4;
@@ -42,6 +45,14 @@ final class ReadDispatcher {
   /** Well below a full query of an isolated table, so that an overloaded one stays isolated. */
   private static final long SLOW_STATEMENT_NANOS = Duration.ofMillis(50).toNanos();
 
+  /** A table's fixed cost is measured if a statement takes longer, because it then limits a query. */
+  private static final long LONG_STATEMENT_NANOS = ReadAdmission.TARGET_DELAY_NANOS / 2;
+
+  private static final long FIXED_COST_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Limits the growth of a table's queries if its fixed cost was measured during a stall. */
+  private static final int MAX_GROWTH_FACTOR = 8;
+
   /** What a table's last statement has shown, which selects the timeouts of the next. */
   enum TableState {
     NORMAL,
@@ -52,7 +63,10 @@ final class ReadDispatcher {
       if (statement.isLocked()) {
         return LOCKED;
       }
-      return statement.durationNanos() > SLOW_STATEMENT_NANOS ? SLOW : NORMAL;
+      return statement.durationNanos() > SLOW_STATEMENT_NANOS
+              || statement.lockLimit().slotCount() < SHARED_QUERY_COUNT
+          ? SLOW
+          : NORMAL;
     }
   }
 
@@ -69,6 +83,9 @@ final class ReadDispatcher {
         Consumer<QueryResult> successHandler,
         Consumer<SQLException> failureHandler);
 
+    /** Later passes the nanoseconds of a statement without a key, or 0 after a failure. */
+    void measureFixedCost(Definition definition, LongConsumer resultHandler);
+
     /** Receives a result per key, none of which is {@link Blocked}. */
     void handleResults(PendingRead read, List<Result> results);
 
@@ -84,6 +101,7 @@ final class ReadDispatcher {
   private final Map<String, TableQueue> tableQueuesByPrefix = new HashMap<>();
 
   private boolean wasLastReadPrimary;
+  private boolean isMeasuringFixedCost;
 
   ReadDispatcher(NodeContext context, Reader reader) {
     this.context = context;
@@ -135,7 +153,10 @@ final class ReadDispatcher {
         query,
         state,
         result -> {
-          result.measurements.forEach(statement -> applyMeasurement(queue, state, statement));
+          result.measurements.forEach(statement -> applyMeasurement(state, statement));
+          if (queue instanceof SharedQueue shared) {
+            shared.updateKeyCost(result.measurements);
+          }
           var completions = new ArrayList<Runnable>();
           for (int index = 0; index < query.reads().size(); index++) {
             dispatchRead(query, index, state, result.resultsByKey, completions);
@@ -150,31 +171,26 @@ final class ReadDispatcher {
   }
 
   private void finishQuery(ReadQueue queue, Query query) {
+    if (queue instanceof TableQueue table) {
+      table.runningQueries.remove(query);
+    }
     queue.finishQuery(query);
     tableQueuesByPrefix.values().removeIf(TableQueue::isUnused);
   }
 
   /** The only place where a table enters or leaves isolation. */
-  private void applyMeasurement(ReadQueue source, TableState queryState, Measurement statement) {
+  private void applyMeasurement(TableState queryState, Measurement statement) {
     TableState state = TableState.classifyStatement(statement);
-    long keyCostNanos = statement.durationNanos() / statement.keyCount();
-    if (state == TableState.NORMAL) {
-      if (source instanceof SharedQueue) {
-        source.setKeyCostNanos(keyCostNanos);
-      }
-      if (!tableQueuesByPrefix.containsKey(statement.definition().keyPrefix())) {
-        return;
-      }
+    if (state == TableState.NORMAL
+        && !tableQueuesByPrefix.containsKey(statement.definition().keyPrefix())) {
+      return;
     }
     TableQueue queue = getTableQueue(statement.definition());
     boolean entersIsolation = queue.state == TableState.NORMAL && state != TableState.NORMAL;
     queue.state = state;
+    queue.lockLimit = statement.lockLimit();
     if (state != TableState.LOCKED) {
-      // A wait for a lock is no cost of the keys.
-      queue.setKeyCostNanos(
-          queryState == TableState.LOCKED
-              ? Math.min(keyCostNanos, queue.getKeyCostNanos())
-              : keyCostNanos);
+      queue.updateKeyCost(statement, /* mayIncludeLockWait= */ queryState == TableState.LOCKED);
     }
     if (entersIsolation && !queue.declinesReads(wasLastReadPrimary)) {
       sharedQueue.moveReads(read -> selectQueue(read).equals(queue), queue);
@@ -252,6 +268,21 @@ final class ReadDispatcher {
       this.maxQueryCount = maxQueryCount;
     }
 
+    /** A backlog is read in full queries, which spread a small query's fixed cost over more keys. */
+    void updateKeyCost(List<Measurement> statements) {
+      long durationNanos = 0;
+      int keyCount = 0;
+      for (Measurement statement : statements) {
+        if (TableState.classifyStatement(statement) == TableState.NORMAL) {
+          durationNanos += statement.durationNanos();
+          keyCount += statement.keyCount();
+        }
+      }
+      if (keyCount > 0) {
+        setKeyCostNanos(durationNanos / Math.max(keyCount, MAX_KEYS_PER_QUERY));
+      }
+    }
+
     @Override
     int getMaxQueryCount() {
       return maxQueryCount;
@@ -269,7 +300,10 @@ final class ReadDispatcher {
 
     @Override
     void refuseRead(PendingRead read) {
-      read.failOrDecline(ErrorCode.OVERLOADED, "too many reads await PostgreSQL");
+      // A stall says nothing about the server's capacity, and the client retries UNAVAILABLE.
+      read.failOrDecline(
+          getStallNanos() > SLOW_STATEMENT_NANOS ? ErrorCode.UNAVAILABLE : ErrorCode.OVERLOADED,
+          "too many reads await PostgreSQL");
     }
 
     @Override
@@ -280,11 +314,46 @@ final class ReadDispatcher {
 
   private final class TableQueue extends ReadQueue {
     private final Definition definition;
+    private final List<Query> runningQueries = new ArrayList<>();
     private TableState state = TableState.NORMAL;
+    private LockLimit lockLimit = LockLimit.NONE;
+    private long fixedCostNanos;
+    private long nextMeasurementNanos = context.getClock().readNanos();
+
+    /** The cost of a further key in a query, without the statement's fixed cost. */
+    private long marginalCostNanos = getKeyCostNanos();
 
     TableQueue(Definition definition) {
       super(context);
       this.definition = definition;
+    }
+
+    void updateKeyCost(Measurement statement, boolean mayIncludeLockWait) {
+      long durationNanos = statement.durationNanos();
+      if (mayIncludeLockWait && durationNanos / statement.keyCount() > getKeyCostNanos()) {
+        return;
+      }
+      setKeyCostNanos(durationNanos / statement.keyCount());
+      marginalCostNanos =
+          Math.max(
+              (durationNanos - fixedCostNanos) / statement.keyCount(),
+              Math.ceilDiv(Math.min(marginalCostNanos, getKeyCostNanos()), MAX_GROWTH_FACTOR));
+      if (durationNanos > LONG_STATEMENT_NANOS) {
+        measureFixedCostIfDue();
+      }
+    }
+
+    private void measureFixedCostIfDue() {
+      if (!isMeasuringFixedCost && context.getClock().readNanos() - nextMeasurementNanos >= 0) {
+        isMeasuringFixedCost = true;
+        reader.measureFixedCost(
+            definition,
+            nanos -> {
+              isMeasuringFixedCost = false;
+              fixedCostNanos = nanos;
+              nextMeasurementNanos = context.getClock().readNanos() + FIXED_COST_INTERVAL_NANOS;
+            });
+      }
     }
 
     boolean isUnused() {
@@ -315,6 +384,11 @@ final class ReadDispatcher {
       if (state == TableState.LOCKED) {
         return 1;
       }
+      // Reads that wait here merge into one query, unlike those that wait for a slot.
+      if (runningQueries.stream().filter(query -> query.countKeys() > lockLimit.maxPrunedKeyCount()).count()
+          >= lockLimit.slotCount()) {
+        return getQueryCount();
+      }
       int otherQueryCount = -getQueryCount();
       for (TableQueue queue : tableQueuesByPrefix.values()) {
         otherQueryCount += queue.getQueryCount();
@@ -324,11 +398,15 @@ final class ReadDispatcher {
 
     @Override
     int getMaxKeysPerQuery() {
-      return (int) Math.min(MAX_KEYS_PER_QUERY, computeKeyCapacity());
+      long maxKeyCount =
+          MAX_KEYS_PER_QUERY * Math.ceilDiv(ISOLATED_QUERY_COUNT, lockLimit.slotCount());
+      return (int)
+          Math.min(maxKeyCount, Math.ceilDiv(ReadAdmission.TARGET_DELAY_NANOS, marginalCostNanos));
     }
 
     @Override
     void runQuery(Query query) {
+      runningQueries.add(query);
       boolean waitsForLock =
           state == TableState.LOCKED || query.reads().stream().anyMatch(PendingRead::hasMetLock);
       if (waitsForLock) {

@@ -35,6 +35,10 @@ abstract class ReadQueue {
 
   /** The reads that share a connection's next statements. */
   record Query(List<PendingRead> reads, boolean isDeferred) {
+    int countKeys() {
+      return reads.stream().mapToInt(read -> read.keys().size()).sum();
+    }
+
     List<Key> listKeys() {
       return reads.stream().flatMap(read -> read.keys().stream()).toList();
     }
@@ -99,10 +103,14 @@ abstract class ReadQueue {
     keyCostNanos = Math.max(1, nanos);
   }
 
-  /**
-   * Returns the keys that one connection reads in {@link ReadAdmission#TARGET_DELAY_NANOS}. The
-   * cost per key includes a statement's fixed cost, so only rounding up lets small queries grow.
-   */
+  /** Returns how long no query has started, if all of the queue's connections are in use. */
+  final long getStallNanos() {
+    return queryCount < getMaxQueryCount()
+        ? 0
+        : context.getClock().readNanos() - lastQueryStartNanos;
+  }
+
+  /** Returns the keys that one connection reads in {@link ReadAdmission#TARGET_DELAY_NANOS}. */
   final long computeKeyCapacity() {
     return Math.ceilDiv(ReadAdmission.TARGET_DELAY_NANOS, keyCostNanos);
   }
@@ -118,13 +126,13 @@ abstract class ReadQueue {
     // The reads that wait for a silent server expire, so the running queries count too.
     long waitNanos =
         Math.max(
-            nowNanos - lastQueryStartNanos,
+            getStallNanos(),
             reads.isEmpty() ? 0 : nowNanos - reads.getFirst().arrivalNanos());
     // The time that a moved read has spent in another queue says nothing about this one.
     return ReadAdmission.isOverloaded(
         Math.min(waitNanos, nowNanos - idleEndNanos),
         waitingKeyCount,
-        isPrimary ? queryCount * computeKeyCapacity() : 0);
+        isPrimary ? queryCount * Math.max(computeKeyCapacity(), getMaxKeysPerQuery()) : 0);
   }
 
   /** Adds a new read, or refuses it. */

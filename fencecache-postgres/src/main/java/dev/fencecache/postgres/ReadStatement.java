@@ -40,11 +40,11 @@ final class ReadStatement {
       long lockSlotCount,
       boolean loadsIndexes) {
     /**
-     * Returns whether to plan a statement for each key. A prepared one locks and opens every
-     * partition. Planning costs as much as 64 of them, and the digest a sixteenth of each.
+     * Returns up to how many keys a statement is planned for each. A prepared one locks and opens
+     * every partition. Planning costs as much as 64 of them, and the digest a sixteenth of each.
      */
-    boolean isCheaperPerKey(int keyCount) {
-      return keyCount * (64 + partitionCount / 16) < partitionCount;
+    long getMaxPrunedKeyCount() {
+      return (partitionCount - 1) / (64 + partitionCount / 16);
     }
   }
 

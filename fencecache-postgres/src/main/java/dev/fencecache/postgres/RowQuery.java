@@ -76,14 +76,29 @@ final class RowQuery {
   record Refused(@Nullable Definition definition, ErrorCode code, String detail)
       implements Result {}
 
-  /** What it took to get {@code keyCount} results, at least one, of a table or view. */
-  record Measurement(Definition definition, int keyCount, long durationNanos, boolean isLocked) {}
+  /**
+   * What it took to get {@code keyCount} results, at least one, of a table or view.
+   *
+   * @param durationNanos excludes the wait for a slot of the {@link LockTableShare}
+   */
+  record Measurement(
+      Definition definition,
+      int keyCount,
+      long durationNanos,
+      boolean isLocked,
+      LockLimit lockLimit) {}
 
-  /** The bytes that a query may still read of one table or view. The last value can exceed it. */
-  private static final class ByteBudget {
+  /** At most {@code slotCount} statements of over {@code maxPrunedKeyCount} keys run at once. */
+  record LockLimit(long slotCount, long maxPrunedKeyCount) {
+    static final LockLimit NONE = new LockLimit(Long.MAX_VALUE, 0);
+  }
+
+  /** What a query has used for one table or view. The last value can exceed the byte limit. */
+  private static final class QueryBudget {
     long remainingBytes;
+    long slotWaitNanos;
 
-    ByteBudget(long maxBytes) {
+    QueryBudget(long maxBytes) {
       remainingBytes = maxBytes;
     }
 
@@ -176,20 +191,22 @@ final class RowQuery {
     var results = new HashMap<Key, Result>();
     for (var entry : primaryKeysByDefinition.entrySet()) {
       long startNanos = System.nanoTime();
+      var budget = new QueryBudget(maxBytes);
       List<Result> definitionResults =
           queryKeys(
               connection,
               catalog,
               entry.getKey(),
               new ArrayList<>(entry.getValue().values()),
-              new ByteBudget(maxBytes));
+              budget);
       observer.accept(
           new Measurement(
               entry.getKey(),
               definitionResults.size(),
-              System.nanoTime() - startNanos,
+              System.nanoTime() - startNanos - budget.slotWaitNanos,
               definitionResults.stream()
-                  .anyMatch(result -> result instanceof Blocked blocked && blocked.isLocked)));
+                  .anyMatch(result -> result instanceof Blocked blocked && blocked.isLocked),
+              findLockLimit(entry.getKey())));
       var remaining = definitionResults.iterator();
       for (Key key : entry.getValue().keySet()) {
         if (!remaining.hasNext()) {
@@ -236,13 +253,30 @@ final class RowQuery {
     return results;
   }
 
+  /** Returns the duration of a statement that reads no row of {@code definition}. */
+  long measureFixedCost(Connection connection, Definition definition) throws SQLException {
+    var budget = new QueryBudget(0);
+    long startNanos = System.nanoTime();
+    queryKeys(
+        connection, catalogCache.getCatalog(), definition, Collections.singleton(null), budget);
+    return System.nanoTime() - startNanos - budget.slotWaitNanos;
+  }
+
+  private LockLimit findLockLimit(Definition definition) {
+    ReadStatement statement = statements.get(definition);
+    return statement == null
+        ? LockLimit.NONE
+        : new LockLimit(
+            statement.getTarget().lockSlotCount(), statement.getTarget().getMaxPrunedKeyCount());
+  }
+
   /** Returns a result per primary key, until {@code budget} is exceeded. */
   private List<Result> queryKeys(
       Connection connection,
       TableCatalog catalog,
       Definition definition,
       Collection<@Nullable String> primaryKeys,
-      ByteBudget budget)
+      QueryBudget budget)
       throws SQLException {
     if (budget.isExceeded()) {
       return List.of();
@@ -256,12 +290,14 @@ final class RowQuery {
           results = List.of();
         } else if (isIsolated
             ? statement.getTarget().partitionCount() > 0
-            : statement.getTarget().isCheaperPerKey(primaryKeys.size())) {
+            : primaryKeys.size() <= statement.getTarget().getMaxPrunedKeyCount()) {
           results =
               runPrunedStatements(
                   connection, statement.getTarget(), catalog, definition, primaryKeys, budget);
         } else {
+          long waitStartNanos = System.nanoTime();
           Runnable releaseSlot = lockTableShare.acquireSlot(statement.getTarget().lockSlotCount());
+          budget.slotWaitNanos += System.nanoTime() - waitStartNanos;
           try {
             results = runStatement(connection, statement, catalog, definition, primaryKeys, budget);
           } finally {
@@ -335,7 +371,7 @@ final class RowQuery {
       TableCatalog catalog,
       Definition definition,
       Collection<@Nullable String> primaryKeys,
-      ByteBudget budget)
+      QueryBudget budget)
       throws SQLException {
     if (isIsolated) {
       ReadStatement tableStatement =
@@ -381,7 +417,7 @@ final class RowQuery {
       TableCatalog catalog,
       Definition definition,
       List<@Nullable String> primaryKeys,
-      ByteBudget budget,
+      QueryBudget budget,
       SQLException failure)
       throws SQLException {
     if (primaryKeys.size() == 1) {
@@ -414,7 +450,7 @@ final class RowQuery {
       TableCatalog catalog,
       Definition definition,
       Collection<@Nullable String> primaryKeys,
-      ByteBudget budget)
+      QueryBudget budget)
       throws SQLException {
     List<Row> rows =
         statement.queryRows(connection, catalog.definitionId(), primaryKeys, budget.remainingBytes);

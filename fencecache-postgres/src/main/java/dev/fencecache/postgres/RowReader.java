@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -179,6 +180,14 @@ final class RowReader implements ReadDispatcher.Reader {
           successHandler.accept(result);
         },
         failureHandler);
+  }
+
+  @Override
+  public void measureFixedCost(Definition definition, LongConsumer resultHandler) {
+    executor.submitTask(
+        connection -> sharedQuery.measureFixedCost(connection, definition),
+        resultHandler::accept,
+        _ -> resultHandler.accept(0));
   }
 
   /** Runs on a JDBC thread. */

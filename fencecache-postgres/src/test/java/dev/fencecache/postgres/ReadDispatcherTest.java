@@ -10,6 +10,7 @@ import dev.fencecache.postgres.ReadDispatcher.QueryResult;
 import dev.fencecache.postgres.ReadDispatcher.TableState;
 import dev.fencecache.postgres.ReadQueue.Query;
 import dev.fencecache.postgres.RowQuery.Blocked;
+import dev.fencecache.postgres.RowQuery.LockLimit;
 import dev.fencecache.postgres.RowQuery.Measurement;
 import dev.fencecache.postgres.RowQuery.Result;
 import dev.fencecache.postgres.RowQuery.Sequenced;
@@ -24,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +82,54 @@ class ReadDispatcherTest {
     runMillis(3000);
 
     assertAllUseful(product.startReads(1, 3), 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3000, 10_000})
+  void reportsNoOverloadDuringStallAfterSmallQueries(int readsPerSecond) {
+    product.statementCost = Duration.ofMillis(2);
+    product.startReads(10, 1);
+    runMillis(1000);
+    stallServer(Duration.ofSeconds(1));
+
+    List<Outcome> outcomes = product.startReads(readsPerSecond, 2);
+    runMillis(4000);
+
+    assertThat(outcomes).noneMatch(outcome -> outcome.status.equals("OVERLOADED"));
+    assertThat(outcomes.stream().filter(Outcome::isUseful).count()).isGreaterThanOrEqualTo(6000);
+  }
+
+  @Test
+  void reportsOverloadIfFullSharedQueriesCannotKeepUp() {
+    product.keyCost = Duration.ofNanos(300_000);
+
+    List<Outcome> outcomes = product.startReads(30_000, 2);
+    runMillis(4000);
+
+    assertThat(outcomes.stream().map(Outcome::status).distinct()).containsOnly("OK", "OVERLOADED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1500, 6000})
+  void mergesReadsOfTableWithOneLockSlot(int readsPerSecond) {
+    product.limitToOneLockSlot();
+    product.startReads(readsPerSecond, 1);
+    runMillis(1000);
+
+    List<Outcome> outcomes = product.startReads(readsPerSecond, 3);
+
+    assertAllUseful(outcomes, 3);
+    assertThat(outcomes).allMatch(outcome -> outcome.latency.toMillis() < 60);
+  }
+
+  @Test
+  void runsPrunedQueriesConcurrentlyDespiteOneLockSlot() {
+    product.limitToOneLockSlot();
+
+    List<Outcome> outcomes = product.startReads(400, 3);
+
+    assertAllUseful(outcomes, 3);
+    assertThat(outcomes).allMatch(outcome -> outcome.latency.toMillis() < 10);
   }
 
   @Test
@@ -164,9 +214,10 @@ class ReadDispatcherTest {
     assertUnavailableButNotOverloaded(product.startReads(400, 5), 5);
   }
 
-  @Test
-  void enlargesQueriesOfStatementWithHighFixedCost() {
-    product.statementCost = Duration.ofMillis(140);
+  @ParameterizedTest
+  @ValueSource(ints = {140, 300, 600})
+  void enlargesQueriesOfStatementWithHighFixedCost(int statementMillis) {
+    product.statementCost = Duration.ofMillis(statementMillis);
     product.startReads(2, 2);
     runMillis(2000);
     product.startReads(300, 6);
@@ -205,6 +256,8 @@ class ReadDispatcherTest {
     /** The further cost of a key that is planned by itself. */
     Duration prunedKeyCost = Duration.ZERO;
 
+    LockLimit lockLimit = LockLimit.NONE;
+    long slotReleaseNanos = process.readNanos();
     long lockEndNanos = process.readNanos();
     TableState lastQueryState;
 
@@ -212,6 +265,23 @@ class ReadDispatcherTest {
       CachedTable model = CachedTable.RESERVED;
       definition = new CachedTable(prefix, model.table(), model.key(), List.of(), null);
       tablesByPrefix.put(prefix, this);
+    }
+
+    /** Approximates a table with 1,000 partitions. */
+    void limitToOneLockSlot() {
+      lockLimit = new LockLimit(1, 7);
+      statementCost = Duration.ofMillis(22);
+      prunedKeyCost = Duration.ofMillis(3);
+    }
+
+    /** Returns how long {@code statement} waits in the {@link LockTableShare}. */
+    long acquireSlot(Measurement statement) {
+      if (lockLimit.slotCount() > 1 || statement.keyCount() <= lockLimit.maxPrunedKeyCount()) {
+        return 0;
+      }
+      long waitNanos = Math.max(0, slotReleaseNanos - process.readNanos());
+      slotReleaseNanos = process.readNanos() + waitNanos + statement.durationNanos();
+      return waitNanos;
     }
 
     /** Schedules reads at a fixed rate, and returns the list that receives their outcomes. */
@@ -248,11 +318,12 @@ class ReadDispatcherTest {
       long lockTimeoutNanos = Duration.ofMillis(waitsForLock ? 1000 : 2).toNanos();
       long timeoutNanos = Duration.ofSeconds(state == TableState.NORMAL ? 1 : 2).toNanos();
       long lockNanos = Math.max(0, lockEndNanos - process.readNanos());
+      boolean isPruned = keys.size() <= lockLimit.maxPrunedKeyCount();
       long durationNanos =
           Math.max(0, stallEndNanos - process.readNanos())
               + lockNanos
-              + statementCost.toNanos()
-              + keys.size() * (waitsForLock ? keyCost.plus(prunedKeyCost) : keyCost).toNanos();
+              + (isPruned ? 0 : statementCost.toNanos())
+              + keys.size() * (waitsForLock || isPruned ? keyCost.plus(prunedKeyCost) : keyCost).toNanos();
       boolean isLocked = lockNanos > lockTimeoutNanos;
       boolean isCancelled = durationNanos > timeoutNanos && stallEndNanos <= process.readNanos();
       Result result =
@@ -264,7 +335,8 @@ class ReadDispatcherTest {
           definition,
           keys.size(),
           isLocked ? lockTimeoutNanos : isCancelled ? timeoutNanos : durationNanos,
-          isLocked);
+          isLocked,
+          lockLimit);
     }
   }
 
@@ -292,8 +364,16 @@ class ReadDispatcherTest {
                               .get(prefix)
                               .runStatement(keys, state, result.resultsByKey())));
       process.schedule(
-          result.measurements().stream().mapToLong(Measurement::durationNanos).sum(),
+          result.measurements().stream().mapToLong(statement -> statement.durationNanos() + tablesByPrefix.get(statement.definition().keyPrefix()).acquireSlot(statement)).sum(),
           () -> successHandler.accept(result));
+    }
+
+    @Override
+    public void measureFixedCost(Definition definition, LongConsumer resultHandler) {
+      long nanos =
+          Math.max(0, stallEndNanos - process.readNanos())
+              + tablesByPrefix.get(definition.keyPrefix()).statementCost.toNanos();
+      process.schedule(nanos, () -> resultHandler.accept(nanos));
     }
 
     @Override
