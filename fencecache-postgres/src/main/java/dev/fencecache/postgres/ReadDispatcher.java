@@ -45,7 +45,9 @@ final class ReadDispatcher {
   /** Well below a full query of an isolated table, so that an overloaded one stays isolated. */
   private static final long SLOW_STATEMENT_NANOS = Duration.ofMillis(50).toNanos();
 
-  /** A table's fixed cost is measured if a statement takes longer, because it then limits a query. */
+  /**
+   * A table's fixed cost is measured if a statement takes longer, because it then limits a query.
+   */
   private static final long LONG_STATEMENT_NANOS = ReadAdmission.TARGET_DELAY_NANOS / 2;
 
   private static final long FIXED_COST_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
@@ -106,8 +108,8 @@ final class ReadDispatcher {
   ReadDispatcher(NodeContext context, Reader reader) {
     this.context = context;
     this.reader = reader;
-    sharedQueue = new SharedQueue(SHARED_QUERY_COUNT);
-    backgroundQueue = new SharedQueue(BACKGROUND_QUERY_COUNT);
+    sharedQueue = new SharedQueue(SHARED_QUERY_COUNT, ReadMergeWindow.createForMisses());
+    backgroundQueue = new SharedQueue(BACKGROUND_QUERY_COUNT, ReadMergeWindow.createForRefreshes());
   }
 
   void addRead(PendingRead read) {
@@ -263,12 +265,14 @@ final class ReadDispatcher {
   private final class SharedQueue extends ReadQueue {
     private final int maxQueryCount;
 
-    SharedQueue(int maxQueryCount) {
-      super(context);
+    SharedQueue(int maxQueryCount, ReadMergeWindow mergeWindow) {
+      super(context, mergeWindow);
       this.maxQueryCount = maxQueryCount;
     }
 
-    /** A backlog is read in full queries, which spread a small query's fixed cost over more keys. */
+    /**
+     * A backlog is read in full queries, which spread a small query's fixed cost over more keys.
+     */
     void updateKeyCost(List<Measurement> statements) {
       long durationNanos = 0;
       int keyCount = 0;
@@ -324,7 +328,7 @@ final class ReadDispatcher {
     private long marginalCostNanos = getKeyCostNanos();
 
     TableQueue(Definition definition) {
-      super(context);
+      super(context, ReadMergeWindow.createForMisses());
       this.definition = definition;
     }
 
@@ -385,7 +389,9 @@ final class ReadDispatcher {
         return 1;
       }
       // Reads that wait here merge into one query, unlike those that wait for a slot.
-      if (runningQueries.stream().filter(query -> query.countKeys() > lockLimit.maxPrunedKeyCount()).count()
+      if (runningQueries.stream()
+              .filter(query -> query.countKeys() > lockLimit.maxPrunedKeyCount())
+              .count()
           >= lockLimit.slotCount()) {
         return getQueryCount();
       }

@@ -4,7 +4,6 @@ import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Timer;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,15 +22,6 @@ import org.jspecify.annotations.Nullable;
 abstract class ReadQueue {
   static final int MAX_KEYS_PER_QUERY = 128;
   private static final int MAX_READ_COUNT = 4096;
-
-  /**
-   * A query costs as much as about this many further keys. Fewer keys wait for the running queries,
-   * and after a query of several reads for as long again as it took. The wait ends {@link
-   * #MAX_MERGE_DELAY} after that query's start. A single caller never waits.
-   */
-  private static final int MIN_CONCURRENT_KEY_COUNT = 16;
-
-  private static final Duration MAX_MERGE_DELAY = Duration.ofMillis(2);
 
   /** The reads that share a connection's next statements. */
   record Query(List<PendingRead> reads, boolean isDeferred) {
@@ -52,24 +42,23 @@ abstract class ReadQueue {
   private record DeferredRead(PendingRead read, boolean mustRunAlone) {}
 
   private final NodeContext context;
+  private final ReadMergeWindow mergeWindow;
   private final ArrayDeque<PendingRead> reads = new ArrayDeque<>();
   private final PriorityQueue<DeferredRead> deferredReads =
       new PriorityQueue<>(
           Comparator.<DeferredRead>comparingInt(deferred -> deferred.read.keys().size())
               .thenComparingLong(deferred -> deferred.read.arrivalNanos()));
   private @Nullable Timer mergeTimer;
-  private long firstQueryStartNanos;
   private long lastQueryStartNanos;
   private long idleEndNanos;
-  private long mergeDelayNanos;
   private long keyCostNanos = ReadAdmission.TARGET_DELAY_NANOS / MAX_KEYS_PER_QUERY;
-  private boolean wasFirstQueryMerged;
   private int waitingKeyCount;
   private int queryCount;
   private int deferredQueryCount;
   private boolean wasLastQueryDeferred;
 
-  ReadQueue(NodeContext context) {
+  ReadQueue(NodeContext context, ReadMergeWindow mergeWindow) {
+    this.mergeWindow = mergeWindow;
     this.context = context;
   }
 
@@ -125,9 +114,7 @@ abstract class ReadQueue {
     long nowNanos = context.getClock().readNanos();
     // The reads that wait for a silent server expire, so the running queries count too.
     long waitNanos =
-        Math.max(
-            getStallNanos(),
-            reads.isEmpty() ? 0 : nowNanos - reads.getFirst().arrivalNanos());
+        Math.max(getStallNanos(), reads.isEmpty() ? 0 : nowNanos - reads.getFirst().arrivalNanos());
     // The time that a moved read has spent in another queue says nothing about this one.
     return ReadAdmission.isOverloaded(
         Math.min(waitNanos, nowNanos - idleEndNanos),
@@ -178,8 +165,7 @@ abstract class ReadQueue {
     queryCount--;
     deferredQueryCount -= query.isDeferred ? 1 : 0;
     if (!query.isDeferred && queryCount == deferredQueryCount) {
-      long elapsedNanos = context.getClock().readNanos() - firstQueryStartNanos;
-      setMergeDelay(wasFirstQueryMerged ? Math.min(mergeDelayNanos, 2 * elapsedNanos) : 0);
+      mergeWindow.recordLastQueryEnd(query.reads.size() + reads.size());
     }
     startQueries();
   }
@@ -191,8 +177,9 @@ abstract class ReadQueue {
     int previousKeyCount = waitingKeyCount;
     waitingKeyCount += read.keys().size();
     if (reads.isEmpty()
-        || (previousKeyCount < MIN_CONCURRENT_KEY_COUNT
-            && waitingKeyCount >= MIN_CONCURRENT_KEY_COUNT)) {
+        || reads.size() + 1 == mergeWindow.getExpectedReadCount()
+        || (previousKeyCount < mergeWindow.getMinKeyCount()
+            && waitingKeyCount >= mergeWindow.getMinKeyCount())) {
       context.execute(this::startQueries);
     }
   }
@@ -220,8 +207,10 @@ abstract class ReadQueue {
 
   /** Returns whether the waiting reads are left to a later call of {@link #startQueries}. */
   private boolean delayFirstQuery() {
-    long delayNanos = mergeDelayNanos - (context.getClock().readNanos() - firstQueryStartNanos);
-    if (mergeDelayNanos == 0 || delayNanos <= 0 || waitingKeyCount >= MIN_CONCURRENT_KEY_COUNT) {
+    long delayNanos =
+        mergeWindow.computeDelayNanos(
+            context.getClock().readNanos(), reads.size(), waitingKeyCount);
+    if (delayNanos == 0) {
       return false;
     }
     if (mergeTimer == null) {
@@ -234,14 +223,6 @@ abstract class ReadQueue {
               });
     }
     return true;
-  }
-
-  private void setMergeDelay(long delayNanos) {
-    mergeDelayNanos = delayNanos;
-    if (mergeTimer != null) {
-      mergeTimer.cancel();
-      mergeTimer = null;
-    }
   }
 
   private void refuseExpiredReads(long nowNanos) {
@@ -281,9 +262,11 @@ abstract class ReadQueue {
       merged.add(removeFirstRead());
       keyCount += merged.getLast().keys().size();
     }
-    firstQueryStartNanos = context.getClock().readNanos();
-    wasFirstQueryMerged = merged.size() > 1;
-    setMergeDelay(MAX_MERGE_DELAY.toNanos());
+    mergeWindow.recordQueryStart(context.getClock().readNanos());
+    if (mergeTimer != null) {
+      mergeTimer.cancel();
+      mergeTimer = null;
+    }
     merged.sort(Comparator.comparingInt(read -> read.keys().size()));
     startQuery(new Query(merged, /* isDeferred= */ false));
   }

@@ -27,8 +27,10 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The queues of reads in simulated time, in front of a server with a fixed cost per key. */
@@ -50,6 +52,8 @@ class ReadDispatcherTest {
   private final FakeTable product = new FakeTable("product:");
   private final FakeTable seller = new FakeTable("seller:");
   private boolean isPrimary = true;
+  private boolean isBackground;
+  private int keysPerRead = 1;
   private long stallEndNanos = process.readNanos();
   private int keyNumber;
 
@@ -226,6 +230,46 @@ class ReadDispatcherTest {
     assertAllUseful(product.startReads(100, 3), 3);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 8})
+  void delaysFixedSetOfCallersOnlyForEachOther(int callerCount) {
+    product.statementCost = Duration.ofNanos(300_000);
+    var outcomes = new ArrayList<Outcome>();
+    for (int index = 0; index < callerCount; index++) {
+      process.schedule(index * 70_000L, () -> product.repeatRead(outcomes));
+    }
+
+    runMillis(100);
+
+    assertThat(outcomes)
+        .hasSizeGreaterThan(callerCount * 100)
+        .allMatch(outcome -> outcome.latency.toNanos() < 1_000_000);
+  }
+
+  @Test
+  void mergesIndependentMissesWithinWindow() {
+    product.statementCost = Duration.ofNanos(500_000);
+
+    List<Outcome> outcomes = product.startReads(2500, 1);
+
+    assertAllUseful(outcomes, 1);
+    assertThat(outcomes).allMatch(outcome -> outcome.latency.toMillis() < 4);
+    assertThat(product.statementCount).isLessThan(400);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 20, 1", "400, 102, 11"})
+  void mergesOnlyFrequentRefreshes(int readsPerSecond, int maxStatementCount, int maxMillis) {
+    isBackground = true;
+    keysPerRead = 12;
+
+    List<Outcome> outcomes = product.startReads(readsPerSecond, 1);
+
+    assertAllUseful(outcomes, 1);
+    assertThat(outcomes).allMatch(outcome -> outcome.latency.toMillis() <= maxMillis);
+    assertThat(product.statementCount).isLessThanOrEqualTo(maxStatementCount);
+  }
+
   private void assertUnavailableButNotOverloaded(List<Outcome> outcomes, int remainingSeconds) {
     runMillis(remainingSeconds * 1000L + ReadLimit.TIMEOUT.toMillis());
     assertThat(outcomes.stream().map(Outcome::status).distinct()).containsOnly("OK", "UNAVAILABLE");
@@ -260,6 +304,7 @@ class ReadDispatcherTest {
     long slotReleaseNanos = process.readNanos();
     long lockEndNanos = process.readNanos();
     TableState lastQueryState;
+    int statementCount;
 
     FakeTable(String prefix) {
       CachedTable model = CachedTable.RESERVED;
@@ -288,21 +333,33 @@ class ReadDispatcherTest {
     List<Outcome> startReads(int readsPerSecond, int seconds) {
       var outcomes = new ArrayList<Outcome>();
       for (long index = 0; index < (long) readsPerSecond * seconds; index++) {
-        process.schedule(index * 1_000_000_000 / readsPerSecond, () -> startRead(outcomes));
+        process.schedule(index * 1_000_000_000 / readsPerSecond, () -> startRead(outcomes::add));
       }
       return outcomes;
     }
 
-    private void startRead(List<Outcome> outcomes) {
+    /** Starts a read, and the next one 0.1 ms after each outcome. */
+    void repeatRead(List<Outcome> outcomes) {
+      startRead(
+          outcome -> {
+            outcomes.add(outcome);
+            process.schedule(100_000, () -> repeatRead(outcomes));
+          });
+    }
+
+    private void startRead(Consumer<Outcome> outcomeHandler) {
       long startNanos = process.readNanos();
       Consumer<String> recorder =
           status ->
-              outcomes.add(new Outcome(status, Duration.ofNanos(process.readNanos() - startNanos)));
+              outcomeHandler.accept(
+                  new Outcome(status, Duration.ofNanos(process.readNanos() - startNanos)));
       dispatcher.addRead(
           new PendingRead(
-              List.of(Key.of(definition.keyPrefix() + keyNumber++)),
+              Stream.generate(() -> Key.of(definition.keyPrefix() + keyNumber++))
+                  .limit(keysPerRead)
+                  .toList(),
               isPrimary,
-              /* isBackground= */ false,
+              isBackground,
               /* isRetry= */ false,
               /* hasMetLock= */ false,
               startNanos,
@@ -314,6 +371,7 @@ class ReadDispatcherTest {
     /** Applies the timeouts of {@link RowReader}, and adds to {@code results}. */
     Measurement runStatement(List<Key> keys, TableState state, Map<Key, Result> results) {
       lastQueryState = state;
+      statementCount++;
       boolean waitsForLock = state == TableState.LOCKED;
       long lockTimeoutNanos = Duration.ofMillis(waitsForLock ? 1000 : 2).toNanos();
       long timeoutNanos = Duration.ofSeconds(state == TableState.NORMAL ? 1 : 2).toNanos();
@@ -323,7 +381,8 @@ class ReadDispatcherTest {
           Math.max(0, stallEndNanos - process.readNanos())
               + lockNanos
               + (isPruned ? 0 : statementCost.toNanos())
-              + keys.size() * (waitsForLock || isPruned ? keyCost.plus(prunedKeyCost) : keyCost).toNanos();
+              + keys.size()
+                  * (waitsForLock || isPruned ? keyCost.plus(prunedKeyCost) : keyCost).toNanos();
       boolean isLocked = lockNanos > lockTimeoutNanos;
       boolean isCancelled = durationNanos > timeoutNanos && stallEndNanos <= process.readNanos();
       Result result =
@@ -364,7 +423,14 @@ class ReadDispatcherTest {
                               .get(prefix)
                               .runStatement(keys, state, result.resultsByKey())));
       process.schedule(
-          result.measurements().stream().mapToLong(statement -> statement.durationNanos() + tablesByPrefix.get(statement.definition().keyPrefix()).acquireSlot(statement)).sum(),
+          result.measurements().stream()
+              .mapToLong(
+                  statement ->
+                      statement.durationNanos()
+                          + tablesByPrefix
+                              .get(statement.definition().keyPrefix())
+                              .acquireSlot(statement))
+              .sum(),
           () -> successHandler.accept(result));
     }
 
