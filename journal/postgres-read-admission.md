@@ -54,11 +54,19 @@ Ordinary misses, at 20,000 a second, with the old and the new build running at t
 Both answered every read. A first version gave every isolated table the longer statement timeout, and its medians were 5%, 33% and 58% above the old build's.
 We suspected that each pause of the machine made the connections plan that second statement. Only keys of over 250 ms use it now.
 
-## Not solved
+## A statement's fixed cost
 
-The cost per key includes a statement's fixed cost. If that alone stays above 250 ms, a table's queries shrink to one key.
+The first estimate was a statement's duration divided by its keys. It was wrong wherever the fixed cost dominates:
+[on a slow link](bugs/slow-link-shrank-queries.md), [with many partitions](bugs/partitioned-misses-waited-for-slot.md), and
+[after small queries](bugs/pause-after-small-queries-reported-overload.md). One key that takes 300 ms does not show whether two take 300 or 600.
+
+| Option | Result |
+|---|---|
+| Always try twice the keys | Not built. Keys of 700 ms would exceed their callers' timeout. |
+| Fit a line through two statements | Not built. One noisy pair keeps queries at one key, so it needs periodic trials too. |
+| **Time a statement without a key** | Chosen. It runs after a statement of over 125 ms, at most once a second, on a connection of its own. |
+
+## Not solved
 
 An isolated table refuses with `UNAVAILABLE`, so that the client does not back off from other tables. The client then retries until its own
 timeout. A refusal that is final for one read would fail sooner, but it needs a new `RefusalReason`, which older clients cannot decode.
-
-A statement's measured duration includes its wait in `LockTableShare`, so the queue of a table with very many partitions underestimates its capacity.
