@@ -36,7 +36,8 @@ final class LogCleaner {
           """
               .formatted(IS_SAME_DATABASE));
   private static final String TRUNCATE_SQL =
-      wrapStatement("SELECT * FROM fencecache.truncate_log(fencecache.get_cleanup_page_size())");
+      wrapStatement(
+          "SELECT * FROM fencecache.truncate_log(least(?, fencecache.get_cleanup_page_size()))");
   private static final String FOLD_SQL = wrapStatement("SELECT fencecache.fold_writes(?)");
   private static final String EXPIRE_SQL =
       wrapStatement("SELECT fencecache.delete_expired_requests(50000) AS has_more");
@@ -57,6 +58,7 @@ final class LogCleaner {
 
   // Only the running cleanup uses these.
   private final Set<Definition> unfinishedSweeps = new LinkedHashSet<>();
+  private final CleanupPageSize pageSize = new CleanupPageSize();
   private int nextSweepIndex;
 
   LogCleaner(SqlExecutor executor, CatalogCache catalogCache, PostgresSettings settings) {
@@ -126,7 +128,7 @@ final class LogCleaner {
     boolean hasMore;
     do {
       do {
-        hasMore = Sql.queryRow(connection, TRUNCATE_SQL).isTrue("has_more");
+        hasMore = truncateLog(connection);
       } while (hasMore && hasTimeLeft(startNanos));
       for (Definition definition : List.copyOf(unfinishedSweeps)) {
         unfinishedSweeps.remove(definition);
@@ -138,6 +140,20 @@ final class LogCleaner {
       hasMore |= Sql.queryRow(connection, EXPIRE_SQL).isTrue("has_more");
     } while (hasMore && hasTimeLeft(startNanos));
     return hasMore;
+  }
+
+  /** Deletes one chunk, and returns whether more remains. */
+  private boolean truncateLog(Connection connection) throws SQLException {
+    long startNanos = System.nanoTime();
+    try {
+      boolean hasMore =
+          Sql.queryRow(connection, TRUNCATE_SQL, pageSize.getRowCount()).isTrue("has_more");
+      pageSize.recordSuccess(System.nanoTime() - startNanos, hasMore);
+      return hasMore;
+    } catch (SQLException e) {
+      pageSize.recordFailure();
+      throw e;
+    }
   }
 
   private boolean hasTimeLeft(long startNanos) {

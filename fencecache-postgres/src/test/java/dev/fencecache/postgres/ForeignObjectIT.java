@@ -45,7 +45,7 @@ class ForeignObjectIT extends ListingFixture {
     assertAborts("write_summary", "SELECT fencecache.fold_writes('{seller:1}')");
     assertAborts(
         "write_summary",
-        "SELECT fencecache.summarize_page('1:1:', pg_current_snapshot(), 100, '{0,0}')");
+        "SELECT fencecache.summarize_rows(ARRAY(SELECT ctid FROM fencecache.outbox), true)");
     assertAborts("forgotten_request", "SELECT fencecache.delete_expired_requests(100)");
     assertAborts(
         "outbox",

@@ -258,7 +258,7 @@ class ViewPermitIT extends ListingFixture {
     runSql(
         """
         BEGIN; SET LOCAL fencecache.is_own_write = on;
-        SELECT fencecache.summarize_page('1:1:', snapshot, 1000, '{0,0}')
+        SELECT fencecache.summarize_rows(ARRAY(SELECT row_id FROM fencecache.list_writes('1:1:', snapshot)), true)
           FROM fencecache.lock_summaries(), (SELECT * FROM fencecache.batch ORDER BY position DESC LIMIT 1) head;
         COMMIT
         """);

@@ -1,27 +1,25 @@
--- The most outbox rows that one transaction of the cleanup deletes.
-CREATE OR REPLACE FUNCTION fencecache.get_cleanup_page_size() RETURNS integer
-LANGUAGE sql IMMUTABLE AS 'SELECT 10000';
+-- The most outbox rows that one transaction of the cleanup deletes. PostgreSQL prunes a page of write_summary
+-- for each transaction that updates it, which costs as much as an update, so larger transactions cost less per row.
+-- A read of a listing that is behind waits for its summary's lock; see begin_bypass.
+CREATE OR REPLACE FUNCTION fencecache.get_cleanup_page_size() RETURNS integer LANGUAGE sql STABLE AS $$
+  SELECT CASE WHEN EXISTS (SELECT FROM fencecache.listing WHERE state <> 'current') THEN 10000 ELSE 160000 END
+$$;
 
--- Deletes the outbox rows that list_writes returns, and adds them to the summaries. Returns their number
--- and the last one. If that leaves no row of to_snapshot, a key's remaining locked writes have at least
--- the number of its last deleted one, so its reads need not visit the dead rows.
-CREATE OR REPLACE FUNCTION fencecache.summarize_page(
-  from_snapshot pg_snapshot, to_snapshot pg_snapshot, page_size integer, INOUT last_write text[], OUT row_count integer)
-LANGUAGE plpgsql SET enable_tidscan = on SET enable_hashjoin = off SET enable_mergejoin = off SET work_mem = '16MB' AS $$
+-- Deletes outbox rows and adds them to the summaries. is_complete means that row_ids has exactly the
+-- remaining rows of one snapshot. A key's remaining locked writes then have at least the number of its last
+-- deleted one, so its reads need not visit the dead rows.
+CREATE OR REPLACE FUNCTION fencecache.summarize_rows(row_ids tid[], is_complete boolean) RETURNS void
+LANGUAGE plpgsql SET enable_tidscan = on SET enable_hashjoin = off SET enable_mergejoin = off SET work_mem = '32MB' AS $$
 DECLARE
   prefixes CONSTANT text[] := ARRAY(SELECT key_prefix FROM fencecache.cached_table ORDER BY 1);
-  row_ids CONSTANT tid[] := ARRAY(SELECT row_id FROM fencecache.list_writes(
-    from_snapshot, to_snapshot, last_write[1]::xid8, last_write[2]::bigint, page_size));
 BEGIN
-  row_count := cardinality(row_ids);
-  last_write := (SELECT ARRAY[transaction_id::text, write_id::text] FROM fencecache.outbox WHERE ctid = row_ids[row_count]);
   WITH deleted AS (
     DELETE FROM fencecache.outbox WHERE ctid = ANY (row_ids)
     RETURNING key, write_number, coalesce(permit_number, write_number) AS edit_number,
               CASE WHEN NOT is_view AND NOT fencecache.is_edit_key(key) THEN write_number END AS locked_number)
   MERGE INTO fencecache.write_summary s
   USING (SELECT key, max(write_number), max(edit_number), array_agg(locked_number),
-                CASE WHEN row_count < page_size THEN max(locked_number) END
+                CASE WHEN is_complete THEN max(locked_number) END
            FROM (SELECT * FROM deleted WHERE write_number >= 0 ORDER BY key) sorted GROUP BY key)
           d (key, write_number, edit_number, locked_numbers, folded_number)
      ON s.key = d.key
@@ -44,16 +42,19 @@ BEGIN
 END $$;
 
 -- Deletes a chunk of the log before the checkpoint. With cleanup_cursor, no origin scans the dead rows that
--- an old snapshot keeps from being vacuumed.
+-- an old snapshot keeps from being vacuumed. A chunk has as many whole batches as fit into chunk_size rows.
 CREATE OR REPLACE FUNCTION fencecache.truncate_log(chunk_size integer, OUT has_more boolean)
-LANGUAGE plpgsql SET enable_sort = off AS $$
+LANGUAGE plpgsql SET enable_sort = off SET enable_tidscan = on AS $$
 DECLARE
-  chunk_batch_count CONSTANT integer := 16;
+  -- A chunk visits the dead rows of the transactions that began and aborted within it.
+  chunk_batch_count CONSTANT integer := 4096;
+  max_lock_row_count CONSTANT integer := least(chunk_size, 10000);  -- Inserts of these keys wait for the commit.
   history record;
   progress fencecache.cleanup_cursor;
   from_batch fencecache.batch;
   to_batch fencecache.batch;
-  page record;
+  row_ids tid[];
+  last_write text[];
   lock_row_count integer;
 BEGIN
   PERFORM fencecache.lock_summaries();
@@ -71,10 +72,20 @@ BEGIN
     has_more := false;
     RETURN;
   END IF;
-  page := fencecache.summarize_page(
-    coalesce(from_batch.snapshot, '1:1:'), to_batch.snapshot, chunk_size, progress.last_write);
-  IF page.row_count = chunk_size THEN
-    progress := ROW(true, history.id, progress.from_position, to_batch.position, page.last_write);
+  FOR attempt IN 1 .. 2 LOOP
+    row_ids := ARRAY(SELECT row_id FROM fencecache.list_writes(
+      coalesce(from_batch.snapshot, '1:1:'), to_batch.snapshot,
+      progress.last_write[1]::xid8, progress.last_write[2]::bigint, chunk_size));
+    last_write := (SELECT ARRAY[transaction_id::text, write_id::text] FROM fencecache.outbox WHERE ctid = row_ids[chunk_size]);
+    EXIT WHEN attempt = 2 OR cardinality(row_ids) < chunk_size OR progress.to_position IS NOT NULL;
+    -- End at the last batch whose transactions all precede that of last_write, or else at the first batch.
+    SELECT * INTO STRICT to_batch FROM fencecache.batch WHERE position = (
+      SELECT coalesce(max(position) FILTER (WHERE pg_snapshot_xmax(snapshot) <= last_write[1]::xid8), min(position))
+        FROM fencecache.batch WHERE position > progress.from_position AND position <= to_batch.position);
+  END LOOP;
+  PERFORM fencecache.summarize_rows(row_ids, cardinality(row_ids) < chunk_size);
+  IF cardinality(row_ids) = chunk_size THEN
+    progress := ROW(true, history.id, progress.from_position, to_batch.position, last_write);
   ELSE
     DELETE FROM fencecache.batch WHERE position >= progress.from_position AND position < to_batch.position;
     progress := ROW(true, history.id, to_batch.position, NULL::bigint, '{0,0}'::text[]);
@@ -88,9 +99,9 @@ BEGIN
     -- SKIP LOCKED prevents a deadlock with a writer of several of these keys.
     DELETE FROM fencecache.key_lock WHERE key = ANY (ARRAY(
       SELECT key FROM fencecache.key_lock WHERE fencecache.is_sequenced(transaction_id, to_batch.snapshot)
-       LIMIT chunk_size FOR UPDATE SKIP LOCKED));
+       LIMIT max_lock_row_count FOR UPDATE SKIP LOCKED));
     GET DIAGNOSTICS lock_row_count = ROW_COUNT;
-    has_more := lock_row_count = chunk_size;
+    has_more := lock_row_count = max_lock_row_count;
   END IF;
 END $$;
 

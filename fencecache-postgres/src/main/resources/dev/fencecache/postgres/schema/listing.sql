@@ -431,7 +431,7 @@ BEGIN
 END $$;
 
 -- Without raises_version, the row only invalidates its key. It then lacks is_view and precedes every
--- folded_number, so it counts in no version, and summarize_page leaves it out.
+-- folded_number, so it counts in no version, and summarize_rows leaves it out.
 CREATE OR REPLACE FUNCTION fencecache.record_view_write(written_key text, raises_version boolean = false)
 RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
