@@ -78,6 +78,25 @@ public record KeyColumns(List<String> names, List<KeyType> types) {
   }
 
   /**
+   * Returns the SQL condition that two rows have the same key, or that one has none. It is NULL if
+   * a column no longer has its key type, whose operator could run a user's cast. The test of the
+   * types is constant in the plan.
+   */
+  String createSameOrNullTest(String oldQualifier, String newQualifier) {
+    IntFunction<String> oldColumn = index -> oldQualifier + quoteIdentifier(names.get(index));
+    IntFunction<String> newColumn = index -> newQualifier + quoteIdentifier(names.get(index));
+    return "CASE WHEN %s THEN (%s) IS NOT FALSE END"
+        .formatted(
+            joinParts(" AND ", index -> types.get(index).createTypeTest(oldColumn.apply(index))),
+            joinParts(
+                " AND ",
+                index ->
+                    types
+                        .get(index)
+                        .createEqualityTest(oldColumn.apply(index), newColumn.apply(index))));
+  }
+
+  /**
    * Returns the SQL list of the values that the canonical text {@code w.primary_key} denotes. It is
    * immutable, so a plan for one key locks only that key's partition.
    */

@@ -78,6 +78,23 @@ public enum KeyType {
     };
   }
 
+  /** Returns the SQL condition that {@code column} has this type, which a table's key can have. */
+  String createTypeTest(String column) {
+    String typeNames =
+        switch (this) {
+          case BIGINT -> "pg_catalog.int2,pg_catalog.int4,pg_catalog.int8";
+          case TEXT -> "pg_catalog.text,pg_catalog.varchar";
+          default -> "pg_catalog." + getSqlName();
+        };
+    return "fencecache.has_type(CASE WHEN false THEN %s END, '{%s}')".formatted(column, typeNames);
+  }
+
+  /** Returns the SQL condition that two values of this type have the same spelling. */
+  String createEqualityTest(String left, String right) {
+    String collation = this == TEXT ? " COLLATE pg_catalog.\"C\"" : "";
+    return left + " OPERATOR(pg_catalog.=) " + right + collation;
+  }
+
   /** Returns an immutable expression for the value that the canonical {@code text} denotes. */
   String createImmutableCast(String text) {
     return switch (this) {

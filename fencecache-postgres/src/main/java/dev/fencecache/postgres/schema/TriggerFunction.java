@@ -23,6 +23,9 @@ final class TriggerFunction {
   /** Allows for a million rows that each write three keys. */
   private static final int MAX_TRANSACTION_WRITE_COUNT = 3_000_000;
 
+  /** One row in about this many checks a size limit. It is prime, since write ids have a stride. */
+  private static final int SIZE_CHECK_INTERVAL = 1009;
+
   private static final String INSERT_INTO_OUTBOX =
       "INSERT INTO fencecache.outbox (transaction_id, write_number, write_id, key, is_view) ";
   private static final String WRITE_IDS =
@@ -99,8 +102,7 @@ final class TriggerFunction {
   /**
    * PL/pgSQL keeps a field's type in its cached plan, which the {@code regclass} constant lets
    * {@code ALTER TABLE} invalidate. If the table was renamed first, the session takes the exception
-   * handler, with an {@code internal_error} if the type was dropped. One row in about 1,000 checks
-   * a size limit.
+   * handler, with an {@code internal_error} if the type was dropped.
    *
    * @param columnNumbers the {@code attnum} of each of {@link #listColumnNames}
    */
@@ -118,13 +120,14 @@ final class TriggerFunction {
       DECLARE
         keys pg_catalog.text[];
         written_key pg_catalog.text;
+        next_write_id pg_catalog.int8;
         matched_id pg_catalog.oid;
       BEGIN
-        IF pg_catalog.int4eq(pg_catalog.int4mod(pg_catalog.int4(
-             pg_catalog.date_part('microseconds', pg_catalog.clock_timestamp())), 1009), 0) THEN
+      %9$s\
+        IF %17$spg_catalog.int4eq(pg_catalog.int4mod(pg_catalog.int4(
+             pg_catalog.date_part('microseconds', pg_catalog.clock_timestamp())), %18$s), 0) THEN
           PERFORM fencecache.enforce_size_limits(%1$s, %6$s, 100);
         END IF;
-      %9$s\
         IF %10$s AND %11$s THEN
           IF fencecache.has_bulk_write(%1$s) THEN
             RETURN NULL;
@@ -156,16 +159,17 @@ final class TriggerFunction {
             MAX_TRANSACTION_WRITE_COUNT,
             Sql.quoteLiteral(table.toSql()),
             matchedId,
-            hasView ? "" : createUpdatePath(matchedId),
+            hasView ? "" : createExistingRowPath(matchedId),
             createConfirmationTest(),
             HAS_BULK_WRITE,
             PLAN_ERRORS,
-            createTableTest("matched_id"),
+            createTableTest("matched_id", "true"),
             createReturnStatement(),
             hasTable ? createOtherTablePath() : "",
             formatKeyArray(
-                use -> Sql.quoteLiteral(use.definition.keyPrefix()),
-                EditSource::createFallbackKey));
+                use -> Sql.quoteLiteral(use.definition.keyPrefix()), EditSource::createFallbackKey),
+            hasView ? "" : createLengthTest("written_key") + " OR ",
+            SIZE_CHECK_INTERVAL);
   }
 
   /** Returns an SQL array in the order of {@code keys}: the table, views, edit keys, listings. */
@@ -236,36 +240,47 @@ final class TriggerFunction {
   }
 
   /**
-   * Records the most common write, an update that keeps the key. PL/pgSQL prepares each expression
-   * once per transaction, so this has one for all the tests of the general path.
+   * Records a delete, or an update that keeps the key or sets it to NULL. Such a write has only the
+   * old row's key, and holds its lock. PL/pgSQL prepares each expression once per transaction, so
+   * this has one for all the tests of the general path.
+   *
+   * <p>Every write on this path advances the write id, so that selects the rows that check the size
+   * limits. Those continue on the general path with their {@code written_key}.
    */
-  private String createUpdatePath(String matchedId) {
+  private String createExistingRowPath(String matchedId) {
     Use use = uses.getFirst();
+    // This is constant in the plan, so an unpartitioned table's plan omits the second comparison.
+    String partitionTest = "pg_catalog.pg_partition_root(%s) IS NOT NULL".formatted(matchedId);
     String condition =
         String.join(
             "\n      AND ",
             createConfirmationTest(),
-            "(" + createTableTest(matchedId) + ")",
+            "(" + createTableTest(matchedId, partitionTest) + ")",
             Sql.quoteLiteral(table.toSql()) + "::pg_catalog.regclass IS NOT NULL",
-            "NOT " + createChangeTest(use.source.key().names(), "OLD", "NEW"),
+            use.source.key().createSameOrNullTest("OLD.", "NEW."),
             HAS_BULK_WRITE + " IS NOT TRUE",
             createValueTest(use, "OLD", "NEW"));
     return """
-        BEGIN
-          written_key := %s;
-        EXCEPTION WHEN %s THEN
-          NULL;
-        END;
-        IF %s THEN
-          %s;
-          %s;
+        IF OLD IS DISTINCT FROM NULL THEN
+          BEGIN
+            written_key := %s;
+          EXCEPTION WHEN %s THEN
+            NULL;
+          END;
+          next_write_id := fencecache.get_next_write_id();
+          IF %s AND pg_catalog.int8ne(pg_catalog.int8mod(next_write_id, '%s'), '0') THEN
+            %s
+            VALUES (pg_catalog.pg_current_xact_id(), fencecache.get_next_write_number(), next_write_id, written_key, false);
+            %s;
+          END IF;
         END IF;
       """
         .formatted(
-            createKey(use, "NEW", condition),
+            createKey(use, "OLD", condition),
             PLAN_ERRORS,
             createLengthTest("written_key"),
-            INSERT_LOCKED_WRITE.formatted("written_key"),
+            SIZE_CHECK_INTERVAL,
+            INSERT_INTO_OUTBOX.strip(),
             createReturnStatement());
   }
 
@@ -276,9 +291,9 @@ final class TriggerFunction {
         : "fencecache.require_confirmation()";
   }
 
-  private static String createTableTest(String tableId) {
-    return "pg_catalog.oideq(%1$s, TG_RELID) OR pg_catalog.oideq(%1$s, pg_catalog.pg_partition_root(TG_RELID))"
-        .formatted(tableId);
+  private static String createTableTest(String tableId, String partitionTest) {
+    return "pg_catalog.oideq(%1$s, TG_RELID) OR (%2$s AND pg_catalog.oideq(%1$s, pg_catalog.pg_partition_root(TG_RELID)))"
+        .formatted(tableId, partitionTest);
   }
 
   /** No client can name a longer key. */

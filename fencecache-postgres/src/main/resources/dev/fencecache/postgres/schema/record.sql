@@ -31,6 +31,13 @@ BEGIN
       FROM unnest(column_numbers) column_number) THEN table_id END;
 END $$;
 
+-- Whether value has one of type_ids. With a constant value, this runs only when a trigger is planned.
+CREATE OR REPLACE FUNCTION fencecache.has_type(value anyelement, type_ids regtype[]) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN pg_typeof(value) = ANY (type_ids);
+END $$;
+
 -- Whether member_id is table_id or one of its partitions, at any depth. table_id can be NULL.
 CREATE OR REPLACE FUNCTION fencecache.is_member_table(member_id oid, table_id oid) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
