@@ -105,11 +105,22 @@ public final class DeadlineQueue {
         timer.cancel();
         timer = null;
       }
-      sortList();
-      if (!sorted.isEmpty()) {
-        armTimer(sorted.first().dueAtNanos);
+      Entry earliest = findEarliestEntry();
+      if (earliest != null) {
+        armTimer(earliest.dueAtNanos);
       }
     }
+  }
+
+  /** Leaves the list unsorted, because it can hold all the calls that a poll has just started. */
+  private @Nullable Entry findEarliestEntry() {
+    Entry earliest = sorted.isEmpty() ? null : sorted.first();
+    for (Entry entry = newest; entry != null; entry = entry.older) {
+      if (earliest == null || entry.dueAtNanos - earliest.dueAtNanos < 0) {
+        earliest = entry;
+      }
+    }
+    return earliest;
   }
 
   private void armTimer(long dueAtNanos) {

@@ -35,6 +35,15 @@ public final class OperationScheduler {
   final Prober prober;
   final long timeoutNanos;
   private final ArrayDeque<Operation> backlog = new ArrayDeque<>();
+  // A poll precedes the hedge deadlines of the calls that it starts. With a common timer, the calls
+  // that are answered before the next poll therefore cause no wake-up.
+  private final DeadlineQueue.Entry pollEntry =
+      new DeadlineQueue.Entry() {
+        @Override
+        protected void onDeadline() {
+          pollQueue();
+        }
+      };
   // The first read of each key. Null unless a chunk of several operations is being started.
   private @Nullable Map<Key, Operation> chunkReads;
   private int unfinishedCount;
@@ -162,7 +171,7 @@ public final class OperationScheduler {
       pollScheduled = true;
       // At multiples of their intervals, the polls for reads and commits share a wake-up.
       nextPollNanos = nowNanos + pollIntervalNanos - Math.floorMod(nowNanos, pollIntervalNanos);
-      context.schedule(nextPollNanos - nowNanos, this::pollQueue);
+      deadlines.schedule(pollEntry, nextPollNanos);
     }
   }
 

@@ -36,6 +36,32 @@ class DeadlineQueueTest {
     assertThat(entries).allMatch(entry -> entry.expectedNanos == null);
   }
 
+  @Test
+  void runsEntriesThatAnExpiringEntrySchedules() {
+    var queue = new DeadlineQueue(process);
+    var random = new SplittableRandom(1);
+    List<CheckedEntry> entries = Stream.generate(CheckedEntry::new).limit(100).toList();
+    var sortedEntry = new CheckedEntry();
+    sortedEntry.expectedNanos = process.readNanos() + 500;
+    queue.schedule(sortedEntry, sortedEntry.expectedNanos);
+    queue.schedule(
+        new DeadlineQueue.Entry() {
+          @Override
+          protected void onDeadline() {
+            for (CheckedEntry entry : entries) {
+              entry.expectedNanos = process.readNanos() + random.nextInt(1000);
+              queue.schedule(entry, entry.expectedNanos);
+            }
+          }
+        },
+        process.readNanos() + 10);
+
+    network.runFor(Duration.ofSeconds(1));
+
+    assertThat(entries).allMatch(entry -> entry.expectedNanos == null);
+    assertThat(sortedEntry.expectedNanos).isNull();
+  }
+
   private final class CheckedEntry extends DeadlineQueue.Entry {
     Long expectedNanos;
 

@@ -30,9 +30,9 @@ class OperationSchedulerTest {
   private final SimulatedNetwork network = new SimulatedNetwork(1);
   private final NodeContext context = network.startProcess("client-1");
   private final Prober prober = new Prober(context, Duration.ofSeconds(1));
+  private final DeadlineQueue deadlines = new DeadlineQueue(context);
   private final OperationScheduler scheduler =
-      new OperationScheduler(
-          context, new DeadlineQueue(context), prober, Duration.ofSeconds(1), "limit", 100_000);
+      new OperationScheduler(context, deadlines, prober, Duration.ofSeconds(1), "limit", 100_000);
   private final SessionState session = new SessionState(prober.getWindow(), 1);
   private final Set<Long> startTimes = new HashSet<>();
   private boolean callerMayWait = true;
@@ -57,6 +57,28 @@ class OperationSchedulerTest {
     assertThat(waitingCount).isZero();
     assertThat(startTimes).hasSizeBetween(50, 52);
     assertThat(maxWaitNanos).isLessThanOrEqualTo(MAX_DELAY.toNanos());
+  }
+
+  @Test
+  void runsNoTimerForCallsThatAreAnsweredBeforeTheNextPoll() {
+    var hedge =
+        new DeadlineQueue.Entry() {
+          @Override
+          protected void onDeadline() {
+            throw new AssertionError("a cancelled entry has expired");
+          }
+        };
+    long expectedTaskCount = countTasksOfCalls(() -> {});
+
+    long taskCount =
+        countTasksOfCalls(
+            () -> {
+              deadlines.schedule(
+                  hedge, context.getClock().readNanos() + MAX_DELAY.toNanos() * 3 / 2);
+              deadlines.cancel(hedge);
+            });
+
+    assertThat(taskCount).isEqualTo(expectedTaskCount);
   }
 
   @Test
@@ -131,6 +153,12 @@ class OperationSchedulerTest {
     context.execute(() -> scheduler.queue.submit(List.of(call)));
     network.runFor(MAX_DELAY);
     return call.failure instanceof OverloadedException;
+  }
+
+  private long countTasksOfCalls(Runnable afterEach) {
+    long initialTaskCount = network.getTaskCount();
+    submitCalls(500, afterEach);
+    return network.getTaskCount() - initialTaskCount;
   }
 
   private void submitCalls(int count, Runnable afterEach) {
