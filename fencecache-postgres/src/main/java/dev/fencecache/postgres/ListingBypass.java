@@ -50,7 +50,7 @@ final class ListingBypass {
               .get(VALUE_RESULT_INDEX)
               .getFirst();
       Sql.runStatements(connection, END_SQL, key);
-      return RowQuery.decodeResult(view, target.catalog().getTemplateFlags(view), row);
+      return RowQuery.decodeResult(view, target.catalog().getTemplateFlags(view), target.primaryKey(), row);
     } catch (SQLException e) {
       // A migration.
       if (!Sql.hasState(e, "3F", "42", "55006")) {
@@ -62,7 +62,7 @@ final class ListingBypass {
   }
 
   /**
-   * Its row has the columns of a {@link ReadStatement}. The key is a constant, so the planner can
+   * Its row has the columns of {@link RowQuery#decodeResult}. The key is a constant, so the planner can
    * choose the join's order by the size of its list.
    */
   private static String createRead(CachedView view, String primaryKey, Row start) {
@@ -70,9 +70,8 @@ final class ListingBypass {
         """
       SELECT fencecache.load_indexes(%1$s);
       SELECT substr(%2$s, 1, %3$s) AS value, %4$s::bigint AS history_id, %5$s::bigint AS position,
-             %6$s::bigint AS version, %7$s::text AS unsequenced_key,
-             NULL::text AS returned_key, false AS follows_history;
-      SELECT fencecache.require_tracked_listing(%1$s, '%8$s')"""
+             %6$s::bigint AS version, 0 AS unsequenced_id;
+      SELECT fencecache.require_tracked_listing(%1$s, '%7$s')"""
             .formatted(
                 Sql.quoteLiteral(view.keyPrefix()),
                 view.createJoinedValue(primaryKey, start.findString("citext_schema")),
@@ -80,7 +79,6 @@ final class ListingBypass {
                 start.getLong("history_id"),
                 start.getLong("last_position"),
                 start.getLong("version"),
-                Sql.quoteLiteral(view.keyPrefix() + primaryKey),
                 start.getString("fingerprint_id")),
         ReadStatement.listSettings(
             "enable_seqscan=on",

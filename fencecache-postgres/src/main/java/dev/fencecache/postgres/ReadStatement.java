@@ -50,16 +50,12 @@ final class ReadStatement {
 
   private static final String RESULT_QUERY =
       """
-      SELECT w.index, w.value, w.total_bytes, head.history_id, head.position, v.unsequenced_id,
-             CASE WHEN w.primary_key IS NOT NULL THEN head.delay END AS delay,
-             CASE WHEN head.delay IS NOT NULL THEN w.primary_key END AS primary_key,
-             CASE WHEN v.unsequenced_id IS NOT NULL THEN head.key_prefix || w.primary_key END AS unsequenced_key,
+      SELECT w.index, w.value, head.history_id, head.position, head.delay, v.unsequenced_id, v.is_collectable,
              CASE WHEN v.unsequenced_id IS NOT NULL AND NOT pg_is_in_recovery()
-                  THEN NOT (SELECT fencecache.has_current_history()) ELSE false END AS follows_history,
-             CASE WHEN v.is_collectable AND w.value IS NOT NULL THEN head.key_prefix || w.primary_key END AS returned_key,
+                  THEN NOT (SELECT fencecache.has_current_history()) END AS follows_history,
              fencecache.compute_version(head.version_offset, head.fork_numbers, head.fork_offsets, v.write_number)
                + v.write_count AS version
-        FROM %s, fencecache.summarize_writes(head.key_prefix || w.primary_key, head.snapshot) v""";
+        FROM %s, fencecache.summarize_writes(%s || w.primary_key, head.snapshot) v""";
 
   private final Target target;
   private final String oneKeySql;
@@ -71,7 +67,8 @@ final class ReadStatement {
       Duration lockTimeout,
       Duration statementTimeout) {
     this.target = target;
-    String head = createHeadQuery(target.definition.createDelayExpression(), target.fingerprintId);
+    String prefix = Sql.quoteLiteral(target.definition.keyPrefix());
+    String head = createHeadQuery(prefix, target);
     String value =
         "CASE WHEN w.primary_key IS NOT NULL THEN substr(%s, 1, %s) END"
             .formatted(
@@ -79,11 +76,11 @@ final class ReadStatement {
                 Limits.MAX_VALUE_BYTES + 1);
     oneKeySql =
         wrapQuery(
-            RESULT_QUERY.formatted(createOneKeySource(head, value)), lockTimeout, statementTimeout);
+            RESULT_QUERY.formatted(createOneKeySource(head, value), prefix), lockTimeout, statementTimeout);
     manyKeySql =
         wrapQuery(
             createManyKeySources(head, value)
-                + RESULT_QUERY.formatted("head JOIN fetched w ON w.index > 0"),
+                + RESULT_QUERY.formatted("head JOIN fetched w ON w.index > 0", prefix),
             lockTimeout,
             statementTimeout);
   }
@@ -102,13 +99,12 @@ final class ReadStatement {
       Collection<@Nullable String> primaryKeys,
       long maxBytes)
       throws SQLException {
-    String prefix = target.definition.keyPrefix();
     String[] keys = primaryKeys.toArray(new String[0]);
     List<List<Row>> resultSets =
         keys.length == 1
-            ? Sql.runStatements(connection, oneKeySql, prefix, definitionId, keys[0])
+            ? Sql.runStatements(connection, oneKeySql, definitionId, keys[0])
             : Sql.runStatements(
-                connection, manyKeySql, prefix, definitionId, keys, keys.length, maxBytes);
+                connection, manyKeySql, definitionId, keys, keys.length, maxBytes);
     return resultSets.stream().anyMatch(List::isEmpty)
         ? List.of()
         : resultSets.get(target.loadsIndexes ? 2 : 1);
@@ -116,7 +112,7 @@ final class ReadStatement {
 
   private String wrapQuery(String query, Duration lockTimeout, Duration statementTimeout) {
     String prefix = Sql.quoteLiteral(target.definition.keyPrefix());
-    return Sql.wrapInTransaction(
+    return Sql.wrapInReadTransaction(
         (target.loadsIndexes ? "SELECT fencecache.load_indexes(" + prefix + ");" : "")
             + query
             + (target.hasUserType ? createTypeCheck(prefix, target.fingerprintId) : ""),
@@ -141,22 +137,20 @@ final class ReadStatement {
   }
 
   /** Has the columns of {@code head}, which are the same for all keys. */
-  private static String createHeadQuery(String delay, String fingerprintId) {
+  private static String createHeadQuery(String prefix, Target target) {
     return """
-      SELECT b.history_id, b.position, b.snapshot, t.key_prefix, t.version_offset, t.fork_numbers,
-             t.fork_offsets, %s AS delay
-        FROM (SELECT * FROM fencecache.batch ORDER BY position DESC LIMIT 1) b, fencecache.cached_table t
-       WHERE t.key_prefix = ? AND t.fingerprint_id = '%s' AND fencecache.is_tracked(t)
+      SELECT b.history_id, b.position, b.snapshot, t.version_offset, t.fork_numbers, t.fork_offsets, %1$s AS delay
+        FROM (SELECT history_id, position, snapshot FROM fencecache.batch ORDER BY position DESC LIMIT 1) b,
+             fencecache.cached_table t
+       WHERE t.key_prefix = %2$s AND t.fingerprint_id = '%3$s' AND fencecache.is_prefix_tracked(t.key_prefix)
          AND (SELECT definition_id FROM fencecache.installation) = ?::uuid"""
-        .formatted(delay, fingerprintId);
+        .formatted(target.definition.createDelayExpression(), prefix, target.fingerprintId);
   }
 
   private static String createOneKeySource(String head, String value) {
     return """
       (%s OFFSET 0) head,
-      (SELECT 1, primary_key, value, coalesce(octet_length(value), 0)
-         FROM (SELECT w.primary_key, %s AS value FROM (SELECT ?::text) w (primary_key) OFFSET 0) computed
-      ) w (index, primary_key, value, total_bytes)"""
+      (SELECT 1, w.primary_key, %s FROM (SELECT ?::text) w (primary_key)) w (index, primary_key, value)"""
         .formatted(head, value);
   }
 

@@ -258,7 +258,7 @@ final class RowQuery {
     var budget = new QueryBudget(0);
     long startNanos = System.nanoTime();
     queryKeys(
-        connection, catalogCache.getCatalog(), definition, Collections.singleton(null), budget);
+        connection, catalogCache.getCatalog(), definition, Collections.singletonList(null), budget);
     return System.nanoTime() - startNanos - budget.slotWaitNanos;
   }
 
@@ -275,7 +275,7 @@ final class RowQuery {
       Connection connection,
       TableCatalog catalog,
       Definition definition,
-      Collection<@Nullable String> primaryKeys,
+      List<@Nullable String> primaryKeys,
       QueryBudget budget)
       throws SQLException {
     if (budget.isExceeded()) {
@@ -340,11 +340,11 @@ final class RowQuery {
         if (failure != null
             && Sql.hasState(failure, "22", "54", "XX000")
             && primaryKeys.stream().anyMatch(Objects::nonNull)
-            && queryKeys(connection, catalog, definition, Collections.singleton(null), budget)
+            && queryKeys(connection, catalog, definition, Collections.singletonList(null), budget)
                     .getFirst()
                 instanceof Sequenced) {
           return bisectKeys(
-              connection, catalog, definition, new ArrayList<>(primaryKeys), budget, failure);
+              connection, catalog, definition, primaryKeys, budget, failure);
         }
         return Collections.nCopies(
             primaryKeys.size(), explainFailure(definition, fingerprint, failure));
@@ -370,14 +370,14 @@ final class RowQuery {
       Target target,
       TableCatalog catalog,
       Definition definition,
-      Collection<@Nullable String> primaryKeys,
+      List<@Nullable String> primaryKeys,
       QueryBudget budget)
       throws SQLException {
     if (isIsolated) {
       ReadStatement tableStatement =
           createStatement(target, key -> key.createConstantCondition(null), lockTimeout);
       runStatement(
-          connection, tableStatement, catalog, definition, Collections.singleton(null), budget);
+          connection, tableStatement, catalog, definition, Collections.singletonList(null), budget);
     }
     var results = new ArrayList<Result>();
     for (String primaryKey : primaryKeys) {
@@ -391,7 +391,7 @@ final class RowQuery {
                 statement,
                 catalog,
                 definition,
-                Collections.singleton(primaryKey),
+                Collections.singletonList(primaryKey),
                 budget);
         if (keyResults.isEmpty()) {
           return keyResults;
@@ -449,7 +449,7 @@ final class RowQuery {
       ReadStatement statement,
       TableCatalog catalog,
       Definition definition,
-      Collection<@Nullable String> primaryKeys,
+      List<@Nullable String> primaryKeys,
       QueryBudget budget)
       throws SQLException {
     List<Row> rows =
@@ -457,34 +457,32 @@ final class RowQuery {
     if (rows.isEmpty()) {
       return List.of();
     }
-    budget.remainingBytes -=
-        rows.stream().mapToLong(row -> row.getLong("total_bytes")).max().orElseThrow();
-    keepReturnedKeys(connection, rows);
     int templateFlags = catalog.getTemplateFlags(definition);
     var results = new Result[rows.size()];
+    var returnedKeys = new ArrayList<String>();
     for (Row row : rows) {
-      results[(int) row.getLong("index") - 1] =
-          definition instanceof CachedView view && !row.isNull("delay")
-              ? new Behind(view, catalog, row.getString("primary_key"), row.getString("delay"))
-              : decodeResult(definition, templateFlags, row);
+      int index = (int) row.getLong("index") - 1;
+      String primaryKey = primaryKeys.get(index);
+      byte[] value = row.findBytes("value");
+      budget.remainingBytes -= value == null ? 0 : value.length;
+      // The key is present although its version is marked for collection.
+      boolean hasReturned = value != null && row.isTrue("is_collectable");
+      if (hasReturned) {
+        returnedKeys.add(definition.keyPrefix() + primaryKey);
+      }
+      if (definition instanceof CachedView view && primaryKey != null && !row.isNull("delay")) {
+        results[index] = new Behind(view, catalog, primaryKey, row.getString("delay"));
+      } else if (hasReturned || row.isTrue("follows_history")) {
+        // A write that follows the end of a history gets its version from the next one.
+        results[index] = new Untracked(definition);
+      } else {
+        results[index] = decodeResult(definition, templateFlags, primaryKey, row);
+      }
+    }
+    if (!returnedKeys.isEmpty()) {
+      Sql.runStatements(connection, KEEP_SQL, (Object) returnedKeys.toArray(new String[0]));
     }
     return List.of(results);
-  }
-
-  private static void keepReturnedKeys(Connection connection, List<Row> rows) throws SQLException {
-    String[] keys =
-        rows.stream()
-            .filter(RowQuery::hasReturnedKey)
-            .map(row -> row.getString("returned_key"))
-            .toArray(String[]::new);
-    if (keys.length > 0) {
-      Sql.runStatements(connection, KEEP_SQL, (Object) keys);
-    }
-  }
-
-  /** Returns whether a view's key is present although its version is marked for collection. */
-  private static boolean hasReturnedKey(Row row) {
-    return !row.isNull("returned_key");
   }
 
   private static Result explainFailure(
@@ -502,11 +500,7 @@ final class RowQuery {
                 .formatted(definition.keyPrefix(), problem));
   }
 
-  static Result decodeResult(Definition definition, int templateFlags, Row row) {
-    // A write that follows the end of a history gets its version from the next one.
-    if (hasReturnedKey(row) || row.isTrue("follows_history")) {
-      return new Untracked(definition);
-    }
+  static Result decodeResult(Definition definition, int templateFlags, @Nullable String primaryKey, Row row) {
     byte[] value = row.findBytes("value");
     long version = value == null ? Answer.NO_VERSION : row.getLong("version");
     if (value != null
@@ -535,10 +529,10 @@ final class RowQuery {
     }
     long position = row.getLong("position");
     var answer = new Answer(row.getLong("history_id"), value, version, position, position);
-    return !row.isNull("unsequenced_key")
+    return !row.isNull("unsequenced_id")
         ? new Unsequenced(
             answer,
-            Key.of(row.getString("unsequenced_key")),
+            Key.of(definition.keyPrefix() + primaryKey),
             definition instanceof CachedView ? 0 : row.getLong("unsequenced_id"))
         : new Sequenced(answer);
   }

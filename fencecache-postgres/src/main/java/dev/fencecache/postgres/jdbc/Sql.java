@@ -186,6 +186,14 @@ public final class Sql {
   }
 
   /**
+   * Like {@link #wrapInTransaction}, for {@code statements} that write nothing. The transaction
+   * holds no marker lock.
+   */
+  public static String wrapInReadTransaction(String statements, String... settings) {
+    return appendCommit(createBeginning("READ COMMITTED", OWN_SETTING_CALLS, settings), statements);
+  }
+
+  /**
    * Like {@link #wrapInTransaction}, with one snapshot for all {@code statements}. They must write
    * nothing, since the transaction holds no marker lock.
    */
