@@ -50,7 +50,8 @@ final class ListingBypass {
               .get(VALUE_RESULT_INDEX)
               .getFirst();
       Sql.runStatements(connection, END_SQL, key);
-      return RowQuery.decodeResult(view, target.catalog().getTemplateFlags(view), target.primaryKey(), row);
+      return RowQuery.decodeResult(
+          view, target.catalog().getTemplateFlags(view), target.primaryKey(), row);
     } catch (SQLException e) {
       // A migration.
       if (!Sql.hasState(e, "3F", "42", "55006")) {
@@ -62,8 +63,8 @@ final class ListingBypass {
   }
 
   /**
-   * Its row has the columns of {@link RowQuery#decodeResult}. The key is a constant, so the planner can
-   * choose the join's order by the size of its list.
+   * Its row has the columns of {@link RowQuery#decodeResult}. The key is a constant, so the planner
+   * can choose the join's order by the size of its list.
    */
   private static String createRead(CachedView view, String primaryKey, Row start) {
     return Sql.wrapInTransaction(

@@ -1,6 +1,7 @@
 package dev.fencecache.postgres;
 
 import dev.fencecache.core.data.Limits;
+import dev.fencecache.postgres.jdbc.ReadTransaction;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.Definition;
@@ -58,8 +59,8 @@ final class ReadStatement {
         FROM %s, fencecache.summarize_writes(%s || w.primary_key, head.snapshot) v""";
 
   private final Target target;
-  private final String oneKeySql;
-  private final String manyKeySql;
+  private final ReadTransaction oneKeyRead;
+  private final ReadTransaction manyKeyRead;
 
   ReadStatement(
       Target target,
@@ -74,10 +75,12 @@ final class ReadStatement {
             .formatted(
                 target.definition.createValueExpression(conditionFactory),
                 Limits.MAX_VALUE_BYTES + 1);
-    oneKeySql =
+    oneKeyRead =
         wrapQuery(
-            RESULT_QUERY.formatted(createOneKeySource(head, value), prefix), lockTimeout, statementTimeout);
-    manyKeySql =
+            RESULT_QUERY.formatted(createOneKeySource(head, value), prefix),
+            lockTimeout,
+            statementTimeout);
+    manyKeyRead =
         wrapQuery(
             createManyKeySources(head, value)
                 + RESULT_QUERY.formatted("head JOIN fetched w ON w.index > 0", prefix),
@@ -102,20 +105,20 @@ final class ReadStatement {
     String[] keys = primaryKeys.toArray(new String[0]);
     List<List<Row>> resultSets =
         keys.length == 1
-            ? Sql.runStatements(connection, oneKeySql, definitionId, keys[0])
-            : Sql.runStatements(
-                connection, manyKeySql, definitionId, keys, keys.length, maxBytes);
+            ? oneKeyRead.runStatements(connection, definitionId, keys[0])
+            : manyKeyRead.runStatements(connection, definitionId, keys, keys.length, maxBytes);
     return resultSets.stream().anyMatch(List::isEmpty)
         ? List.of()
-        : resultSets.get(target.loadsIndexes ? 2 : 1);
+        : resultSets.get(target.loadsIndexes ? 1 : 0);
   }
 
-  private String wrapQuery(String query, Duration lockTimeout, Duration statementTimeout) {
+  private ReadTransaction wrapQuery(String query, Duration lockTimeout, Duration statementTimeout) {
     String prefix = Sql.quoteLiteral(target.definition.keyPrefix());
-    return Sql.wrapInReadTransaction(
+    return new ReadTransaction(
         (target.loadsIndexes ? "SELECT fencecache.load_indexes(" + prefix + ");" : "")
             + query
             + (target.hasUserType ? createTypeCheck(prefix, target.fingerprintId) : ""),
+        /* usesRoleSettings= */ target.loadsIndexes,
         listSettings(
             "lock_timeout=" + lockTimeout.toMillis(),
             "statement_timeout=" + statementTimeout.toMillis()));

@@ -343,8 +343,7 @@ final class RowQuery {
             && queryKeys(connection, catalog, definition, Collections.singletonList(null), budget)
                     .getFirst()
                 instanceof Sequenced) {
-          return bisectKeys(
-              connection, catalog, definition, primaryKeys, budget, failure);
+          return bisectKeys(connection, catalog, definition, primaryKeys, budget, failure);
         }
         return Collections.nCopies(
             primaryKeys.size(), explainFailure(definition, fingerprint, failure));
@@ -500,7 +499,8 @@ final class RowQuery {
                 .formatted(definition.keyPrefix(), problem));
   }
 
-  static Result decodeResult(Definition definition, int templateFlags, @Nullable String primaryKey, Row row) {
+  static Result decodeResult(
+      Definition definition, int templateFlags, @Nullable String primaryKey, Row row) {
     byte[] value = row.findBytes("value");
     long version = value == null ? Answer.NO_VERSION : row.getLong("version");
     if (value != null

@@ -173,7 +173,7 @@ final class RowReader implements ReadDispatcher.Reader {
           case SLOW -> slowQuery;
           case LOCKED -> lockedQuery;
         };
-    executor.submitTask(
+    executor.submitReadTask(
         connection -> fetchRows(connection, query, rowQuery),
         result -> {
           updateRefusals(result.resultsByKey());
@@ -184,7 +184,7 @@ final class RowReader implements ReadDispatcher.Reader {
 
   @Override
   public void measureFixedCost(Definition definition, LongConsumer resultHandler) {
-    executor.submitTask(
+    executor.submitReadTask(
         connection -> sharedQuery.measureFixedCost(connection, definition),
         resultHandler::accept,
         _ -> resultHandler.accept(0));

@@ -31,6 +31,9 @@ public final class Sql {
           "max_parallel_workers_per_gather=0",
           "plan_cache_mode=force_generic_plan");
 
+  private static final List<String> OWN_SETTINGS =
+      List.of("search_path=pg_catalog, pg_temp", "quote_all_identifiers=off");
+
   /**
    * Has the effect of {@code fencecache.use_own_settings}, which need not be installed. One {@code
    * search_path} for all transactions also keeps the cached plans valid.
@@ -39,8 +42,8 @@ public final class Sql {
       """
       pg_catalog.set_config('fencecache.role_search_path', pg_catalog.current_setting('search_path'), true),
       pg_catalog.set_config('fencecache.role_quoting', pg_catalog.current_setting('quote_all_identifiers'), true),
-      pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true),
-      pg_catalog.set_config('quote_all_identifiers', 'off', true)""";
+      """
+          + formatSetCalls(OWN_SETTINGS.stream());
 
   /**
    * A backend that waits for a synchronous standby does not notice that its client has gone.
@@ -65,10 +68,21 @@ public final class Sql {
   /** Runs one or more statements in one round trip and returns their result sets. */
   public static List<List<Row>> runStatements(
       Connection connection, String sql, Object... parameters) throws SQLException {
-    try (PreparedStatement statement =
-        connection.prepareStatement(
-            PoolerReservation.extendStatements(
-                connection, OuterTransaction.nestStatements(connection, sql)))) {
+    ReadSession session = ReadSession.findCurrent(connection);
+    if (session != null) {
+      session.resetSettings();
+    }
+    return runVerbatim(
+        connection,
+        PoolerReservation.extendStatements(
+            connection, OuterTransaction.nestStatements(connection, sql)),
+        parameters);
+  }
+
+  /** Like {@link #runStatements}, but leaves {@code sql} and the session's settings as they are. */
+  static List<List<Row>> runVerbatim(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
       return executeStatement(statement, parameters);
     }
   }
@@ -189,8 +203,19 @@ public final class Sql {
    * Like {@link #wrapInTransaction}, for {@code statements} that write nothing. The transaction
    * holds no marker lock.
    */
-  public static String wrapInReadTransaction(String statements, String... settings) {
+  static String wrapInUnmarkedTransaction(String statements, String... settings) {
     return appendCommit(createBeginning("READ COMMITTED", OWN_SETTING_CALLS, settings), statements);
+  }
+
+  /** Returns the session's settings that stand for {@link #wrapInUnmarkedTransaction}. */
+  static List<String> listSessionSettings(String... settings) {
+    return Stream.of(
+            List.of("default_transaction_isolation=read committed"),
+            OWN_SETTINGS,
+            PLANNER_SETTINGS,
+            List.of(settings))
+        .flatMap(List::stream)
+        .toList();
   }
 
   /**
@@ -234,12 +259,15 @@ public final class Sql {
   }
 
   private static String createBeginning(String isolationLevel, String calls, String... settings) {
-    String setCalls =
-        Stream.concat(PLANNER_SETTINGS.stream(), Stream.of(settings))
-            .map(setting -> "pg_catalog.set_config('" + setting.replace("=", "', '") + "', true)")
-            .collect(Collectors.joining(", "));
+    String setCalls = formatSetCalls(Stream.concat(PLANNER_SETTINGS.stream(), Stream.of(settings)));
     return "BEGIN ISOLATION LEVEL %s; SELECT pg_catalog.concat(%s, %s)"
         .formatted(isolationLevel, calls, setCalls);
+  }
+
+  private static String formatSetCalls(Stream<String> settings) {
+    return settings
+        .map(setting -> "pg_catalog.set_config('" + setting.replace("=", "', '") + "', true)")
+        .collect(Collectors.joining(", "));
   }
 
   public static String quoteIdentifier(String name) {

@@ -53,6 +53,12 @@ public final class SqlExecutor implements AutoCloseable {
     T run(Connection connection) throws SQLException;
   }
 
+  private enum TaskKind {
+    PROBE,
+    READ,
+    OTHER
+  }
+
   private record IdleConnection(Connection connection, long idleSinceNanos, boolean isOutdated) {}
 
   private final JdbcUrl url;
@@ -62,6 +68,7 @@ public final class SqlExecutor implements AutoCloseable {
   private final DatabaseNameCheck nameCheck = new DatabaseNameCheck();
   private final LoginSettingsCheck settingsCheck = new LoginSettingsCheck();
   private final Map<Connection, Long> openedAtNanosByConnection = new ConcurrentHashMap<>();
+  private final Map<Connection, ReadSession> readSessionsByConnection = new ConcurrentHashMap<>();
   private final ConcurrentLinkedDeque<IdleConnection> idleConnections =
       new ConcurrentLinkedDeque<>();
   private final ExecutorService threads =
@@ -116,13 +123,30 @@ public final class SqlExecutor implements AutoCloseable {
       boolean isProbeTask,
       Consumer<T> successHandler,
       Consumer<SQLException> failureHandler) {
+    startTask(task, isProbeTask ? TaskKind.PROBE : TaskKind.OTHER, successHandler, failureHandler);
+  }
+
+  /**
+   * Like {@link #submitTask}, for a task that mostly runs {@link ReadTransaction}s, whose settings
+   * its session can keep. It must run all other SQL through {@link Sql#runStatements}.
+   */
+  public <T> void submitReadTask(
+      Task<T> task, Consumer<T> successHandler, Consumer<SQLException> failureHandler) {
+    startTask(task, TaskKind.READ, successHandler, failureHandler);
+  }
+
+  private <T> void startTask(
+      Task<T> task,
+      TaskKind kind,
+      Consumer<T> successHandler,
+      Consumer<SQLException> failureHandler) {
     threads.execute(
         () -> {
           var deadline =
               new TaskDeadline(timeout, connection -> abandonTask(connection, failureHandler));
           Runnable completion;
           try {
-            T result = runTask(task, isProbeTask, deadline);
+            T result = runTask(task, kind, deadline);
             completion = () -> successHandler.accept(result);
           } catch (SQLException e) {
             completion = () -> failureHandler.accept(e);
@@ -204,9 +228,7 @@ public final class SqlExecutor implements AutoCloseable {
     idleConnections.removeIf(idle -> idle.connection.equals(connection));
     idleProbeConnection.updateAndGet(
         idle -> idle != null && idle.connection.equals(connection) ? null : idle);
-    openedAtNanosByConnection.remove(connection);
-    nameCheck.removeSession(connection);
-    settingsCheck.removeSession(connection);
+    removeSession(connection);
     try {
       connection.abort(Thread::startVirtualThread);
     } catch (SQLException e) {
@@ -214,8 +236,8 @@ public final class SqlExecutor implements AutoCloseable {
     }
   }
 
-  private <T> T runTask(Task<T> task, boolean isProbeTask, TaskDeadline deadline)
-      throws SQLException {
+  private <T> T runTask(Task<T> task, TaskKind kind, TaskDeadline deadline) throws SQLException {
+    boolean isProbeTask = kind == TaskKind.PROBE;
     long startNanos = System.nanoTime();
     closeUnusedReservation();
     boolean reservesServer = isProbeTask && isBehindPooler && poolSizeCheck.allowsReservation();
@@ -223,7 +245,7 @@ public final class SqlExecutor implements AutoCloseable {
     Connection connection =
         reservation != null
             ? reservation.getConnection()
-            : isProbeTask ? acquireProbeConnection() : acquireConnection();
+            : isProbeTask ? acquireProbeConnection() : acquireConnection(kind);
     if (!deadline.tryStart(connection)) {
       // The next task uses it, so a server with slow logins is still reached.
       releaseConnection(connection, reservation, isProbeTask, /* isOutdated= */ false);
@@ -237,7 +259,8 @@ public final class SqlExecutor implements AutoCloseable {
     try {
       hasCurrentSettings = settingsCheck.isCurrent(connection);
       verifyDatabaseName(connection);
-      T result = reservation == null ? task.run(connection) : reservation.runTask(task);
+      T result =
+          reservation == null ? runOnSession(task, kind, connection) : reservation.runTask(task);
       isReusable = true;
       return result;
     } catch (SQLException e) {
@@ -258,6 +281,18 @@ public final class SqlExecutor implements AutoCloseable {
         closeIdleConnections();
       }
     }
+  }
+
+  private <T> T runOnSession(Task<T> task, TaskKind kind, Connection connection)
+      throws SQLException {
+    ReadSession session = readSessionsByConnection.get(connection);
+    if (session == null) {
+      return task.run(connection);
+    } else if (kind == TaskKind.READ) {
+      return session.runReadTask(task);
+    }
+    session.resetSettings();
+    return task.run(connection);
   }
 
   /** {@code isOutdated} is whether the session should be replaced for its login settings. */
@@ -286,7 +321,7 @@ public final class SqlExecutor implements AutoCloseable {
   private Connection acquireProbeConnection() throws SQLException {
     IdleConnection idle = idleProbeConnection.getAndSet(null);
     if (idle == null) {
-      return acquireConnection();
+      return acquireConnection(TaskKind.PROBE);
     } else if (!idle.isOutdated) {
       return idle.connection;
     }
@@ -302,8 +337,20 @@ public final class SqlExecutor implements AutoCloseable {
     }
   }
 
-  private Connection acquireConnection() throws SQLException {
-    for (IdleConnection idle; (idle = idleConnections.pollFirst()) != null; ) {
+  /** Prefers a session whose settings suit {@code kind}. */
+  private @Nullable IdleConnection pollIdleConnection(TaskKind kind) {
+    for (IdleConnection idle : idleConnections) {
+      ReadSession session = readSessionsByConnection.get(idle.connection);
+      boolean hasReadSettings = session != null && session.hasSettings();
+      if (hasReadSettings == (kind == TaskKind.READ) && idleConnections.remove(idle)) {
+        return idle;
+      }
+    }
+    return idleConnections.pollFirst();
+  }
+
+  private Connection acquireConnection(TaskKind kind) throws SQLException {
+    for (IdleConnection idle; (idle = pollIdleConnection(kind)) != null; ) {
       if (System.nanoTime() - idle.idleSinceNanos < MAX_IDLE_TIME.toNanos()) {
         return idle.connection;
       }
@@ -324,6 +371,7 @@ public final class SqlExecutor implements AutoCloseable {
               connection.unwrap(PGConnection.class).getBackendPID());
       isBehindPooler = rows.isEmpty();
       for (Row row : rows) {
+        readSessionsByConnection.put(connection, new ReadSession(connection));
         nameCheck.addSession(connection, row);
         settingsCheck.addSession(connection, earlierSettings, row);
       }
@@ -375,10 +423,15 @@ public final class SqlExecutor implements AutoCloseable {
     }
   }
 
-  private void closeConnection(Connection connection) {
+  private void removeSession(Connection connection) {
     openedAtNanosByConnection.remove(connection);
     nameCheck.removeSession(connection);
     settingsCheck.removeSession(connection);
+    readSessionsByConnection.remove(connection);
+  }
+
+  private void closeConnection(Connection connection) {
+    removeSession(connection);
     try {
       connection.close();
     } catch (SQLException e) {
