@@ -101,6 +101,22 @@ class BulkWriteIT extends PostgresFixture {
         .isOne();
   }
 
+  /** About 30 of these rows check the size limits. */
+  @Test
+  void checksSizeLimitsForSampleOfUpdatedRows() throws SQLException {
+    Connection bulk =
+        beginTransaction(
+            """
+            INSERT INTO product SELECT generate_series(-30000, -1);
+            SET LOCAL track_functions = 'pl'; UPDATE product SET price = 77 WHERE id < 0
+            """);
+
+    assertThat(
+            queryLong(
+                bulk, "pg_stat_get_xact_function_calls('fencecache.enforce_size_limits'::regproc)"))
+        .isBetween(1L, 300L);
+  }
+
   @Test
   void invalidatesUnrecordedRowsAndFailsConditionsOnThem() throws SQLException {
     LogPosition start = origin.probe();
