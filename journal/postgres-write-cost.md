@@ -50,7 +50,7 @@ Two thirds of what remains of `append_batch` are the catalog digests. Checking o
 
 ## Statement triggers
 
-Only they can avoid an `INSERT` per row. These prototypes have none of the guards:
+Only they can avoid an `INSERT` per row. A [later attempt](postgres-statement-triggers.md) lost too. These prototypes have none of the guards:
 
 | Thousands of instructions per row | Plain | Row trigger | Statement trigger |
 |---|---|---|---|
