@@ -26,7 +26,11 @@ final class WarmUp {
 
   // Null once the node serves all of its slots.
   private @Nullable SlotSet copiedSlots;
-  private boolean finished = true;
+
+  // Lower bounds that save most reads a clock read. A flag for the end of the warm-up would be a
+  // branch that changes after 90 s, and the JIT would then compile the whole read path again.
+  private boolean hasDeletes = true;
+  private double warmShare = 1;
 
   WarmUp(Clock clock) {
     this.clock = clock;
@@ -35,7 +39,7 @@ final class WarmUp {
   void recordStatus(ControlMessage.CacheStatus status) {
     startedAtNanos = clock.readNanos() - TimeUnit.MILLISECONDS.toNanos(status.uptimeMillis());
     copiedSlots = status.copiedSlots();
-    finished = false;
+    updateProgress();
   }
 
   boolean isCopying() {
@@ -47,25 +51,31 @@ final class WarmUp {
   }
 
   boolean mayLackDeletes() {
-    return !finished && (isCopying() || clock.readNanos() - startedAtNanos < DELETE_REPAIR_NANOS);
+    if (!hasDeletes) {
+      updateProgress();
+    }
+    return !hasDeletes;
   }
 
   boolean isWarmFor(Key key) {
-    return finished || includesKey(computeShare(), key);
+    return includesKey(warmShare, key) || includesKey(computeShare(), key);
   }
 
   /** Returns the share of keys for which the node is warm. */
   double computeShare() {
-    if (finished) {
-      return 1;
+    if (warmShare < 1) {
+      updateProgress();
     }
-    double share =
-        isCopying() ? 0 : (double) (clock.readNanos() - startedAtNanos) / (double) DURATION_NANOS;
-    finished = share >= 1;
-    return Math.max(MIN_SHARE, share);
+    return warmShare;
   }
 
   static boolean includesKey(double share, Key key) {
     return (key.hashCode() >>> 16) < share * (1 << 16);
+  }
+
+  private void updateProgress() {
+    long uptimeNanos = isCopying() ? 0 : clock.readNanos() - startedAtNanos;
+    hasDeletes = uptimeNanos >= DELETE_REPAIR_NANOS;
+    warmShare = Math.max(MIN_SHARE, Math.min(1, (double) uptimeNanos / (double) DURATION_NANOS));
   }
 }
