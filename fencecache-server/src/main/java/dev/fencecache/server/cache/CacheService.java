@@ -64,7 +64,7 @@ final class CacheService {
     this.follower = follower;
     this.repairer = repairer;
     refill = new PeerRefill(context, state);
-    exporter = new SlotExporter(state);
+    exporter = new SlotExporter(context.getClock(), state);
     var transfers = new TransferSchedule(context.getClock());
     leases = new LeaseTable(context, state, signer, settings, transfers);
     streamWaiters = new StreamWaiters(context, state, this::handleRequest, this::requestFloor);

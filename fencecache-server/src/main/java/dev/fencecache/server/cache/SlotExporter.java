@@ -8,34 +8,68 @@ import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
+import dev.fencecache.core.runtime.Clock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the replies to another node's {@link PeerRefill}, and the clients' key filters. */
 final class SlotExporter {
   // Small enough that building or storing a page does not delay clients' reads noticeably.
   private static final int PAGE_BYTES = 64 * 1024;
 
+  // Each client of the zone fetches every filter, and building one scans the index of its slots.
+  private static final long MAX_FILTER_AGE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private record CachedFilter(KeyFilter filter, long createdAtNanos) {}
+
+  private final Clock clock;
   private final CacheState state;
+  private final List<CachedFilter> cachedFilters = new ArrayList<>();
   private int[] sourcedSlots = {};
 
-  SlotExporter(CacheState state) {
+  SlotExporter(Clock clock, CacheState state) {
+    this.clock = clock;
     this.state = state;
   }
 
   void setSourcedSlots(SlotSet slots) {
     sourcedSlots = slots.toArray();
+    cachedFilters.clear();
+  }
+
+  /** Returns a filter that is less than {@link #MAX_FILTER_AGE_NANOS} old. */
+  Message exportKeyFilter(CacheMessage.KeyFilterRequest request) {
+    long nowNanos = clock.readNanos();
+    cachedFilters.removeIf(cached -> nowNanos - cached.createdAtNanos() >= MAX_FILTER_AGE_NANOS);
+    KeyFilter filter = findCachedFilter(request.slot());
+    if (filter == null) {
+      filter = createKeyFilter(request.slot());
+      cachedFilters.add(new CachedFilter(filter, nowNanos));
+    }
+    return new CacheMessage.KeyFilterReply(request.callId(), filter);
+  }
+
+  private @Nullable KeyFilter findCachedFilter(int slot) {
+    for (CachedFilter cached : cachedFilters) {
+      KeyFilter filter = cached.filter();
+      if (slot >= filter.firstSlot() && slot < filter.firstSlot() + filter.slotCount()) {
+        return filter;
+      }
+    }
+    return null;
   }
 
   /** Halves the range of slots until a filter of the average range is small enough. */
-  Message exportKeyFilter(CacheMessage.KeyFilterRequest request) {
+  private KeyFilter createKeyFilter(int requestedSlot) {
     long keyCount = Arrays.stream(sourcedSlots).mapToLong(state::getEntryCount).sum();
     int slotCount = Key.SLOT_COUNT;
     for (; slotCount > 1 && keyCount > KeyFilter.MAX_KEY_COUNT; keyCount /= 2) {
       slotCount /= 2;
     }
-    int firstSlot = request.slot() / slotCount * slotCount;
+    int firstSlot = requestedSlot / slotCount * slotCount;
     int endSlot = firstSlot + slotCount;
     int[] slots =
         Arrays.stream(sourcedSlots).filter(slot -> slot >= firstSlot && slot < endSlot).toArray();
@@ -45,7 +79,7 @@ final class SlotExporter {
     for (int slot : slots) {
       state.addKeys(slot, filter);
     }
-    return new CacheMessage.KeyFilterReply(request.callId(), filter);
+    return filter;
   }
 
   Message exportFences(CacheMessage.SlotFencesRequest request) {
