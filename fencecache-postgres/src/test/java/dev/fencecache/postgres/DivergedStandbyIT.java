@@ -40,7 +40,9 @@ class DivergedStandbyIT extends PostgresFixture {
     waitForSenders("sync_state = 'sync' AND flush_lsn > pg_current_wal_flush_lsn()", 1);
 
     var barrier = new ReplicationBarrier();
-    assertThat(List.of(runBarrier(barrier), runBarrier(barrier))).containsOnly(Outcome.UNPROVEN);
+    assertThat(
+            List.of(runBarrier(barrier), runBarrier(barrier), runBarrier(new ReplicationBarrier())))
+        .containsOnly(Outcome.UNPROVEN);
     assertThat(DeploymentCheck.checkDeployment(new JdbcUrl(server.getUrl()), List.of(), List.of()))
         .anyMatch(
             finding ->

@@ -5,9 +5,7 @@ import dev.fencecache.postgres.jdbc.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * A transaction that only waits until the standbys in {@code synchronous_standby_names} have the
@@ -19,8 +17,8 @@ import java.util.Map;
  *
  * <p>After a physical restore of the primary, a standby can hold other WAL at the same positions,
  * and reports them as flushed. It connects once it has replayed its own WAL, and cannot replay the
- * primary's. So a standby counts once its replay position has risen on its current connection.
- * Thread-safe.
+ * primary's. So a standby counts once its replay position has risen on its current connection; see
+ * {@link ReplayBaselines}. Thread-safe.
  */
 public final class ReplicationBarrier {
   /** The result of a wait that was not canceled. */
@@ -74,7 +72,7 @@ public final class ReplicationBarrier {
   private static final String LOCAL_WRITE_SQL =
       Sql.wrapInTransaction(WRITE_QUERY, "synchronous_commit=local", "lock_timeout=1s");
 
-  private final Map<String, Long> firstReplayedLsnsBySenderId = new HashMap<>();
+  private final ReplayBaselines baselines = new ReplayBaselines();
 
   /**
    * Waits for the replication of the round that returned {@code round}.
@@ -83,7 +81,7 @@ public final class ReplicationBarrier {
    */
   public Outcome awaitReplication(Connection connection, PrimaryStatus round) throws SQLException {
     Row row = runBarrier(connection, round);
-    boolean hasNewStandby = hasNewStandby(row);
+    boolean hasNewStandby = recordPositions(connection, row);
     Outcome outcome = decodeOutcome(row, round);
     if (outcome == Outcome.UNPROVEN && hasNewStandby) {
       // That standby may have replayed all WAL, so its position rises only after a further write.
@@ -123,9 +121,7 @@ public final class ReplicationBarrier {
    * whose table locks can delay their replay.
    */
   public void observeStandbys(Connection connection) throws SQLException {
-    Row row = Sql.queryRow(connection, RECHECK_SQL, 0, 0L);
-    if (hasNewStandby(row)) {
-      countStandbys(row);
+    if (recordPositions(connection, Sql.queryRow(connection, RECHECK_SQL, 0, 0L))) {
       writeWal(connection);
     }
   }
@@ -155,21 +151,20 @@ public final class ReplicationBarrier {
         : Outcome.UNPROVEN;
   }
 
-  private synchronized boolean hasNewStandby(Row row) {
-    return !firstReplayedLsnsBySenderId.keySet().containsAll(row.getStrings("standby_ids"));
+  private boolean recordPositions(Connection connection, Row row) throws SQLException {
+    return baselines.recordPositions(
+        connection, row.getStrings("standby_ids"), row.getLongs("replayed_lsns"));
   }
 
   /** Returns how many standbys have flushed the round, and have replayed WAL of this server. */
-  private synchronized int countStandbys(Row row) {
+  private int countStandbys(Row row) {
     List<String> senderIds = row.getStrings("standby_ids");
     List<String> flushedIds = row.getStrings("flushed_ids");
     long[] replayedLsns = row.getLongs("replayed_lsns");
-    firstReplayedLsnsBySenderId.keySet().retainAll(senderIds);
     int standbyCount = 0;
     for (int index = 0; index < replayedLsns.length; index++) {
       String senderId = senderIds.get(index);
-      Long firstLsn = firstReplayedLsnsBySenderId.putIfAbsent(senderId, replayedLsns[index]);
-      if (firstLsn != null && replayedLsns[index] > firstLsn && flushedIds.contains(senderId)) {
+      if (baselines.hasAdvanced(senderId, replayedLsns[index]) && flushedIds.contains(senderId)) {
         standbyCount++;
       }
     }

@@ -27,7 +27,7 @@ final class SchemaFiles {
               "format-5-catalog.sql",
               "format-5-listings.sql",
               "format-5-fallback.sql"),
-          List.of("format-6.sql", "format-6-log.sql"));
+          List.of("format-6.sql", "format-6-log.sql", "format-6-failover.sql"));
 
   /** The functions of the current format. An upgrade drops all older ones. */
   private static final List<String> FUNCTION_FILES =
