@@ -24,7 +24,14 @@ An entity has its own deserializer, with three sources of knowledge:
 
 Decoding an entity of six fields from eight columns takes 4.8 µs instead of 3.7 µs, because the columns are buffered. That is the best of eight loops of 100,000 values, on a loaded machine. Records are decoded as before.
 
-## Limits
+## Column types
 
-- A value has no column types. A `String` field on a timestamp, array or float column gets the JSON spelling or a refusal, where JDBC has PostgreSQL's. Refusing text that looks like a time would also refuse real text. The test has this as an expected failure.
-- Interceptors, registered event listeners, and callbacks or restrictions in mapping files are not detected.
+A value has no column types, so a timestamp looks like text, and JSON's `null` like SQL's `NULL`.
+
+| Option | Result |
+|---|---|
+| Refuse text that looks like a time | It refuses real text too, and any text can be a JSON string. |
+| Put the types into each value | It changes the values of every client. |
+| Read an ambiguous value from the database | Each row with a `NULL` would miss the cache. |
+| Query all entities at the start | It delays applications that read no entity, and needs a second path for a database that is down then. |
+| **Query a table at the first read of its entity** | Chosen. The query can wait for a connection, so the template then reads the value again. |

@@ -8,6 +8,7 @@ import java.lang.reflect.Field;
 import java.util.Calendar;
 import java.util.Collection;
 import java.util.Date;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TimeZone;
@@ -18,12 +19,17 @@ import org.hibernate.Interceptor;
 import org.hibernate.boot.model.naming.CamelCaseToUnderscoresNamingStrategy;
 import org.hibernate.boot.model.naming.Identifier;
 import org.hibernate.engine.jdbc.env.spi.JdbcEnvironment;
+import org.hibernate.engine.spi.SessionFactoryImplementor;
+import org.hibernate.event.spi.EventType;
+import org.hibernate.event.spi.PostLoadEventListener;
 import org.hibernate.type.Type;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.dao.TypeMismatchDataAccessException;
+import org.springframework.orm.jpa.SharedEntityManagerCreator;
 import org.springframework.util.ReflectionUtils;
 import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.PostMapping;
 import org.springframework.web.bind.annotation.RequestParam;
 import org.springframework.web.bind.annotation.RestController;
 
@@ -51,6 +57,30 @@ public record EntityShop(FenceCacheTemplate cache, EntityManagerFactory factory)
       }
       return entity instanceof ScalarTypes;
     }
+  }
+
+  /** Has no method that runs during a load. */
+  public static final class WriteInterceptor implements Interceptor {
+    @Override
+    public void postFlush(Iterator<Object> entities) {}
+  }
+
+  /** The request's entity manager keeps its connection after the query. */
+  @GetMapping("/title")
+  String readTitleAfterQuery() {
+    SharedEntityManagerCreator.createSharedEntityManager(factory).find(Instants.class, 1L);
+    return cache.get("product:1", ScalarTypes.class).orElseThrow().title;
+  }
+
+  @PostMapping("/listener")
+  void addLoadListener() {
+    PostLoadEventListener listener = event -> {};
+    factory
+        .unwrap(SessionFactoryImplementor.class)
+        .getEventEngine()
+        .getListenerRegistry()
+        .getEventListenerGroup(EventType.POST_LOAD)
+        .appendListener(listener);
   }
 
   public static void main(String[] arguments) {

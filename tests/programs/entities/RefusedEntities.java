@@ -85,8 +85,12 @@ class OverridingBase extends Priced {}
 }
 
 @Entity @Table(name = "product") class NullableJsonNode extends Identified<Long> {
-  @JdbcTypeCode(SqlTypes.JSON) JsonNode jsonNull;
+  @JdbcTypeCode(SqlTypes.JSON) JsonNode nullableJsonNull;
 }
+
+@Entity @Table(name = "product") class IntervalText extends Identified<Long> { String warranty; }
+
+@Entity @Table(name = "product") class DomainArrayText extends Identified<Long> { List<String> deadlines; }
 
 @Entity @Table(name = "product") class JulianDate extends Identified<Long> { java.util.Date foundedAt; }
 
@@ -100,4 +104,10 @@ class SoftDeletedPage extends SoftDeleted {}
 
 @Entity @Table(name = "product") class IgnoredAssociation extends Identified<Long> {
   @JsonIgnore @OneToMany @JoinColumn(name = "product_id") List<Review> reviews = List.of();
+}
+
+@Entity @Table(name = "product") class MappedCallback extends Identified<Long> {
+  String title;
+
+  void clearTitle() { title = ""; }
 }
