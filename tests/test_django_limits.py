@@ -1,9 +1,9 @@
-"""Conditions of the ORM that a Django view does not notice."""
+"""Conditions of the ORM that no statement of Django's cursors and no manager's query shows."""
 
 from pathlib import Path
 
 import pytest
-from harness import Cluster, Database, expect_failure, wait_until
+from harness import Cluster, Database, wait_until
 from test_client_packages import describe_gateway
 from test_django_releases import MODELS, VIEWS, Release
 
@@ -34,16 +34,19 @@ def compare_view_with_orm(driver_sql):
 """
 
 
-@pytest.mark.parametrize("models, driver_sql", [
-    pytest.param(MODELS, "SET search_path = tenant", id="search_path",
-                 marks=expect_failure("only statements of Django's cursors are observed")),
-    pytest.param(MODELS.replace("\nclass", HIDING_MANAGER + "\nclass") + "    objects = HidingManager()\n", "SELECT",
-                 id="compiled_filter", marks=expect_failure("the manager's query is checked before it is compiled"))])
-def test_view_does_not_return_row_that_orm_hides(
-    directory: Path, database: Database, cluster: Cluster, models: str, driver_sql: str
+def test_check_refuses_filter_that_is_added_at_compilation(directory: Path, database: Database) -> None:
+    release = Release(directory / "release", database, VIEWS)
+    models = MODELS.replace("\nclass", HIDING_MANAGER + "\nclass") + "    objects = HidingManager()\n"
+    (release.directory / "shop/models.py").write_text(models)
+
+    with pytest.raises(RuntimeError, match="filters rows by .*shop.Product.is_active"):
+        release.create_products(database)
+
+
+def test_view_does_not_return_row_that_search_path_of_driver_hides(
+    directory: Path, database: Database, cluster: Cluster
 ) -> None:
     release = Release(directory / "release", database, VIEWS + COMPARISON)
-    (release.directory / "shop/models.py").write_text(models)
     release.create_products(database)
     database.run_sql("CREATE SCHEMA tenant; CREATE TABLE tenant.shop_product (LIKE shop_product)")
     release.run_action("install")
@@ -51,7 +54,7 @@ def test_view_does_not_return_row_that_orm_hides(
     release.environment |= describe_gateway(cluster)
 
     def try_comparison() -> str | None:
-        result = release.evaluate_expression(f"compare_view_with_orm({driver_sql!r})")
+        result = release.evaluate_expression("compare_view_with_orm('SET search_path = tenant')")
         return None if "Traceback" in result else result
 
     assert wait_until(try_comparison, "a comparison without an error") != "differs"
