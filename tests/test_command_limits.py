@@ -1,4 +1,4 @@
-"""Input and faults that `import` and `init` do not handle."""
+"""The limits of what `import` and `init` detect."""
 
 import subprocess
 from pathlib import Path
@@ -36,7 +36,6 @@ def test_interrupted_import_into_store_commits_all_rows_or_none(directory: Path,
     assert read_value(connection, str(ROW_COUNT)) is not None
 
 
-@expect_failure("init compares the hosts' names")
 def test_init_refuses_two_names_of_one_host(
     directory: Path, cluster: Cluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -49,3 +48,17 @@ def test_init_refuses_two_names_of_one_host(
         "init", "--output", directory / "shared", "--hosts=a.example,b.example,alias.example", check=False)
 
     assert "two primary group members on one host" in result.stderr
+
+
+def test_new_store_member_refuses_machine_with_address_of_another(directory: Path, cluster: Cluster) -> None:
+    cluster.run_command("init", "--output", directory / "shared", "--hosts=192.0.2.1,192.0.2.2,192.0.2.3")
+    script = 'ip link set lo up && ip address add 192.0.2.1 dev lo && ip address add 192.0.2.2 dev lo && exec "$@"'
+    command = [
+        "unshare", "--net", "sh", "-c", script, "sh", str(FENCECACHE), "node", "--id=primary-1",
+        f"--config={directory}/shared/fencecache.json", f"--data-dir={directory}/member"]
+
+    # A refusal must not create the files that let the next start pass.
+    for _ in range(2):
+        result = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
+        assert result.returncode != 0
+        assert "host=192.0.2.2 of node_id=primary-2 is this machine too" in result.stdout + result.stderr

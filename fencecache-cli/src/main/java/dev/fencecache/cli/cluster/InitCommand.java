@@ -9,6 +9,7 @@ import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.ConfigLock;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.HostBundle;
+import dev.fencecache.launcher.config.HostSeparation;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.launcher.status.ZoneCheck;
@@ -17,9 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -130,7 +129,7 @@ public final class InitCommand implements Runnable {
     config.checkPrimaryGroup();
     checkReachability(members);
     if (config.postgres() == null) {
-      checkDiskSeparation(config.getMembers(Role.PRIMARY_GROUP));
+      HostSeparation.checkHosts(config.getMembers(Role.PRIMARY_GROUP));
     }
     ConfigLock.runExclusively(configFile, () -> writeFiles(configFile, config));
     for (String zone : config.listZones()) {
@@ -177,17 +176,6 @@ public final class InitCommand implements Runnable {
       throw new IllegalArgumentException(
           "node_ids=%s have a loopback address, which the other hosts cannot reach; set --hosts or the host list of their role"
               .formatted(loopbackIds));
-    }
-  }
-
-  /** One host is plainly not replicated. Two look replicated, but one of them holds a majority. */
-  private static void checkDiskSeparation(List<MemberConfig> members) {
-    List<String> hosts =
-        members.stream().map(member -> member.host().toLowerCase(Locale.ROOT)).toList();
-    if (Set.copyOf(hosts).size() == 2) {
-      throw new IllegalArgumentException(
-          "hosts=%s puts two primary group members on one host, whose loss would lose acknowledged writes; give three hosts in --hosts or --primary-hosts"
-              .formatted(String.join(",", hosts)));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.fencecache.cli.common.ConfigOptions;
 import dev.fencecache.cli.common.Console;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.HostSeparation;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.transport.PortReservation;
@@ -268,7 +269,7 @@ public final class MemberCommand {
                   : address.createMember(config, nodeId, member.role()).inheritBindHost(member);
           if (!config.isLoopbackOnly()
               && !replacement.host().equalsIgnoreCase(member.host())
-              && hasStoreMember(config, replacement.host())) {
+              && hasOtherStoreMember(config, replacement)) {
             throw new IllegalArgumentException(
                 "--host=%s has another primary group member, so its loss would lose acknowledged writes; choose another host"
                     .formatted(replacement.host()));
@@ -278,8 +279,9 @@ public final class MemberCommand {
         });
   }
 
-  private static boolean hasStoreMember(ClusterConfig config, String host) {
+  private static boolean hasOtherStoreMember(ClusterConfig config, MemberConfig moved) {
     return config.getMembers(Role.PRIMARY_GROUP).stream()
-        .anyMatch(member -> member.host().equalsIgnoreCase(host));
+        .filter(member -> !member.id().equals(moved.id()))
+        .anyMatch(member -> HostSeparation.isSameHost(member.host(), moved.host()));
   }
 }

@@ -3,10 +3,12 @@ package dev.fencecache.launcher.node;
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.ByteSize;
+import dev.fencecache.launcher.config.HostSeparation;
 import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.postgres.PostgresAdapter;
 import dev.fencecache.postgres.PostgresSettings;
 import dev.fencecache.store.StoreNode;
+import dev.fencecache.store.disk.StoreDirectory;
 import dev.fencecache.store.instance.StoreSettings;
 import dev.fencecache.store.raft.RaftSettings;
 import java.time.Duration;
@@ -70,6 +72,11 @@ final class RoleFactory {
     ByteSize minLog = environment.getConfig().storeMinLog();
     if (role == Role.REPLICA) {
       return StoreNode.startReplica(environment.runtime(), membership, settings);
+    }
+    // A member with data keeps starting, because the group needs it in order to move a member.
+    if (!StoreDirectory.isCreated(environment.dataDirectory())) {
+      HostSeparation.checkThisMachine(
+          environment.member(), environment.getConfig().getMembers(Role.PRIMARY_GROUP));
     }
     StoreNode member =
         StoreNode.startGroupMember(

@@ -38,6 +38,8 @@ public final class StoreDirectory implements Closeable {
   /** The id of the Raft group, after which Ratis names its directory. */
   public static final UUID GROUP_ID = new UUID(0, 1);
 
+  private static final String RAFT_DIRECTORY_NAME = "raft";
+
   private final Path root;
   private final Path groupDirectory;
   private final IoMode snapshotIoMode;
@@ -57,8 +59,13 @@ public final class StoreDirectory implements Closeable {
     }
   }
 
+  /** Returns whether a member or a restore has used the directory at {@code path}. */
+  public static boolean isCreated(Path path) {
+    return Files.exists(path.resolve(RAFT_DIRECTORY_NAME));
+  }
+
   public Path getRaftDirectory() {
-    return root.resolve("raft");
+    return root.resolve(RAFT_DIRECTORY_NAME);
   }
 
   public Path getPartialSnapshotPath() {
