@@ -40,7 +40,7 @@ final class ReadService {
   private final AdmissionController admission;
   private final ReadScheduler scheduler;
   private final int maxPendingReadCount;
-  private final ReplyBacklog backlog = new ReplyBacklog();
+  private final ReplyBacklog backlog = new ReplyBacklog(Runtime.getRuntime().maxMemory());
   private int pendingReadCount;
 
   ReadService(

@@ -3,14 +3,17 @@ package dev.fencecache.server.origin;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.runtime.Connection;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.WeakHashMap;
 
 /**
- * Bounds the read replies that wait in each connection. Small and large replies have separate
- * limits, because one connection carries the misses of all of a gateway's callers. Large replies
- * wait outside the connection, so that small ones and probes pass them. Confined to the event loop.
+ * Bounds the read replies that wait in each connection, and the large ones of all together. Small
+ * and large replies have separate limits, because one connection carries the misses of all of a
+ * gateway's callers. Large replies wait outside the connection, so that small ones and probes pass
+ * them. Confined to the event loop.
  */
 final class ReplyBacklog {
   private static final int MIN_LARGE_REPLY_BYTES = 64 << 10;
@@ -34,6 +37,16 @@ final class ReplyBacklog {
 
   private final Map<Connection, Excess> excesses = new WeakHashMap<>();
 
+  // A read can outlast its connection, and nothing would remove its reply from the total.
+  private final Set<Connection> closedConnections = Collections.newSetFromMap(new WeakHashMap<>());
+
+  // The transport's buffer limit does not count the large replies, which wait on the heap.
+  private final long maxTotalHeldBytes;
+
+  ReplyBacklog(long heapBytes) {
+    maxTotalHeldBytes = Math.max(MAX_UNSENT_BYTES, heapBytes / 16);
+  }
+
   /** Returns whether a read may start. The size of its reply is unknown until it has ended. */
   boolean admitsRead(Connection connection) {
     return findExcess(connection).smallReplyBytes <= MAX_EXCESS_BYTES;
@@ -49,9 +62,18 @@ final class ReplyBacklog {
    * @param startedInBacklog the result of {@link #hasLargeReplyBacklog} when its read started
    */
   boolean admitsReply(Connection connection, long valueBytes, boolean startedInBacklog) {
-    return valueBytes < MIN_LARGE_REPLY_BYTES
-        || findExcess(connection).largeReplyBytes
-            <= (startedInBacklog ? MAX_EXCESS_BYTES : MAX_UNSENT_BYTES);
+    if (valueBytes < MIN_LARGE_REPLY_BYTES) {
+      return true;
+    }
+    return findExcess(connection).largeReplyBytes
+            <= (startedInBacklog ? MAX_EXCESS_BYTES : MAX_UNSENT_BYTES)
+        && (connection.isWritable() || canHoldReply(connection));
+  }
+
+  private boolean canHoldReply(Connection connection) {
+    return !closedConnections.contains(connection)
+        && excesses.values().stream().mapToLong(excess -> excess.largeReplyBytes).sum()
+            <= maxTotalHeldBytes;
   }
 
   /** Sends an admitted reply. A large one waits while the connection is not writable. */
@@ -90,6 +112,7 @@ final class ReplyBacklog {
 
   void removeConnection(Connection connection) {
     excesses.remove(connection);
+    closedConnections.add(connection);
   }
 
   private Excess findExcess(Connection connection) {
