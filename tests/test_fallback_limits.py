@@ -7,7 +7,7 @@ import psycopg
 from harness import Cluster, Database, expect_failure
 
 
-@expect_failure("a primary cannot see that another server was promoted")
+@expect_failure("without a running origin, a primary cannot see that another server was promoted")
 def test_fallback_refuses_replaced_primary(directory: Path, database: Database, cluster: Cluster) -> None:
     database.run_sql("CREATE TABLE product (id int PRIMARY KEY, title text); INSERT INTO product VALUES (1, 'Lamp')")
     cluster.run_command("postgres", "install", "--url", database.url, "--table=product", "--failover=fenced")

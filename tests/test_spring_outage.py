@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from harness import Cluster, Database, expect_failure, wait_until
+from harness import Cluster, Database, wait_until
 from test_spring import Browser, run_shop
 
 STALENESS_BOUND_S = 5
@@ -60,9 +60,8 @@ def lose_commit_during_outage(directory: Path, database: Database, cluster: Clus
         yield browser
 
 
-@expect_failure("only an origin compares a session's token with the database's history", is_race=True)
 def test_fallback_reports_lost_commit(user_with_lost_commit: Browser) -> None:
-    assert fetch_json(user_with_lost_commit, "/count") != (200, 0)
+    assert fetch_json(user_with_lost_commit, "/count")[0] == 503
 
 
 def test_cache_reports_commit_that_was_lost_during_fallback(
@@ -80,7 +79,6 @@ def test_cache_reports_commit_that_was_lost_during_fallback(
         assert wait_until(lambda: [user_with_lost_commit.fetch_number("/count")], "the cache answers") == [0]
 
 
-@expect_failure("the client cannot tell a refusal of two primaries from an outage", is_race=True)
 def test_fallback_refuses_primary_whose_standby_was_promoted(
     directory: Path, database: Database, cluster: Cluster
 ) -> None:

@@ -6,4 +6,4 @@
 - **Fix:** after it has locked the tables, it calls `require_readable_prefixes`. That refuses an unconfirmed promotion, a read-only database, an incomplete restore and each problem of `list_facts`. A missing trigger counts, because a parallel restore creates a table's triggers after its rows. It also refuses an isolation level above `read committed`.
 - **Test:** the tests of `ReadValuesIT` whose names begin with `refuses`.
 - **Cost:** a table whose trigger is disabled is no longer served by the fallback. Each call reads the catalog; see [the fallback](../application-fallback.md).
-- **Not covered:** a server cannot see that another one was promoted, so the refusals `second_primary` and `replaced` still lead to the fallback. `test_fallback_limits.py` shows that.
+- **Not covered:** a server cannot see that another one was promoted, so [an origin tells it](spring-fallback-misses-lost-commits.md).

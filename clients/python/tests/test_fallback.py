@@ -1,6 +1,8 @@
 """Reads that go to the database: while the cache is unavailable, and in a transaction that has written."""
 
+import base64
 import socket
+import struct
 import threading
 import time
 from collections.abc import Iterator
@@ -20,7 +22,7 @@ from shop.cache_views import ProductPage
 from shop.models import Category, Image, Product
 
 from fencecache import RejectedError, UnavailableError
-from fencecache.django import database, open_scope, reading
+from fencecache.django import database, get_client, open_scope, reading
 
 TAKE_READER_LOCK = "SELECT fencecache.read_values('{}', 2)"
 
@@ -63,6 +65,29 @@ def test_limits_fallback_across_processes(product: Product, other_session: Any) 
         assert Browser().get(f"/{product.pk}").status_code == 503
         with pytest.raises(UnavailableError, match="max_reader_count=2"):
             ProductPage.get(pk=product.pk)
+
+
+def test_refuses_only_token_whose_position_the_database_lacks(product: Product) -> None:
+    def fetch_status(token_bytes: bytes) -> int:
+        browser = Browser()
+        browser.cookies["fencecache_session"] = "." + base64.urlsafe_b64encode(token_bytes).decode()
+        return int(browser.get(f"/{product.pk}").status_code)
+
+    def encode_token(history_id: int, base_floor: int, *distances: int) -> bytes:
+        key_floors = b"".join(struct.pack(">qi", -1, distance) for distance in distances)
+        return struct.pack(">bqq", 1, history_id, base_floor) + key_floors + bytes(4)
+
+    with open_scope():
+        real_token = base64.urlsafe_b64decode(get_client().export_token())
+    history_id, position = struct.unpack_from(">qq", real_token, 1)
+    valid_tokens = [real_token, encode_token(history_id, 1, position - 1), encode_token(0, 0), b"malformed"]
+    lost_tokens = [
+        encode_token(history_id ^ 2, position), encode_token(history_id, 1 << 40),
+        encode_token(history_id, position, 0, 1 << 30)]
+
+    with use_fallback():
+        assert [fetch_status(token) for token in valid_tokens] == [200] * len(valid_tokens)
+        assert [fetch_status(token) for token in lost_tokens] == [503] * len(lost_tokens)
 
 
 @pytest.mark.parametrize("has_written", [False, True])

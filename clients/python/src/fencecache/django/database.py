@@ -16,6 +16,8 @@ from ..errors import RejectedError, UnavailableError
 from .conf import get_settings
 
 Values = list[bytes | None]
+# The keys, the session's token, and the result.
+Request = tuple[list[str], str | None, Future[Values]]
 
 # A later answer is discarded, so no answer is older than this.
 TIMEOUT_S = 3
@@ -31,11 +33,14 @@ SEES_CURRENT_ROWS_OR_HAS_WRITTEN = """
          AND ARRAY(SELECT pg_partition_ancestors(relation)) || relation::regclass && %s::text[]::regclass[])"""
 
 
-def read_fallback(keys: list[str]) -> Values:
-    """Reads committed values on another connection than the application's, within MAX_FALLBACK_READS."""
+def read_fallback(keys: list[str], token: str | None) -> Values:
+    """Reads committed values on another connection than the application's, within MAX_FALLBACK_READS.
+
+    It fails if the database has lost commits that `token` covers.
+    """
     configured = get_settings()
     started_at_s = time.monotonic()
-    values = get_pool(configured.database, configured.max_fallback_reads).read_values(keys)
+    values = get_pool(configured.database, configured.max_fallback_reads).read_values(keys, token)
     check_age(started_at_s)
     return values
 
@@ -61,10 +66,13 @@ def read_in_transaction(keys: list[str]) -> Values:
     return values
 
 
-def query_values(cursor: Any, keys: list[str], max_reader_count: int | None) -> Values:
+def query_values(cursor: Any, keys: list[str], max_reader_count: int | None, token: str | None = None) -> Values:
     cursor.execute(f"SET LOCAL statement_timeout = '{TIMEOUT_S}s'")
     cursor.execute("SELECT fencecache.read_values(%s::text[], %s::integer)", [keys, max_reader_count])
-    return [None if value is None else bytes(value) for value, in cursor.fetchall()]
+    values = [None if value is None else bytes(value) for value, in cursor.fetchall()]
+    if token is not None:
+        cursor.execute("SELECT fencecache.require_token_position(%s)", [token])
+    return values
 
 
 def check_age(started_at_s: float) -> None:
@@ -104,12 +112,12 @@ class WorkerPool:
         self.permits = threading.BoundedSemaphore(max_read_count)
         self.idle_workers: list[Worker] = []
 
-    def read_values(self, keys: list[str]) -> Values:
+    def read_values(self, keys: list[str], token: str | None) -> Values:
         if not self.permits.acquire(blocking=False):
             raise UnavailableError(
                 f"the cache is unavailable, and MAX_FALLBACK_READS={self.max_read_count} reads are running")
         try:
-            return self._take_worker().read_values(keys)
+            return self._take_worker().read_values(keys, token)
         except Error as error:
             raise translate_error("the cache is unavailable, so the read used the fallback", error) from error
         finally:
@@ -131,14 +139,14 @@ class Worker(threading.Thread):
         super().__init__(name="fencecache-fallback", daemon=True)
         self._pool = pool
         # None ends the thread.
-        self._requests: SimpleQueue[tuple[list[str], Future[Values]] | None] = SimpleQueue()
+        self._requests: SimpleQueue[Request | None] = SimpleQueue()
         self._socket: socket.socket | None = None
         self._socket_lock = threading.Lock()
 
-    def read_values(self, keys: list[str]) -> Values:
+    def read_values(self, keys: list[str], token: str | None) -> Values:
         """The caller has removed this worker from `idle_workers`, or has started it."""
         result: Future[Values] = Future()
-        self._requests.put((keys, result))
+        self._requests.put((keys, token, result))
         is_reusable = False
         try:
             error = result.exception(TIMEOUT_S)
@@ -157,16 +165,16 @@ class Worker(threading.Thread):
         connection = create_thread_connection(self._pool.alias)
         try:
             while request := self._wait_for_request():
-                keys, result = request
+                keys, token, result = request
                 try:
-                    result.set_result(self._query_values(connection, keys))
+                    result.set_result(self._query_values(connection, keys, token))
                 except Exception as error:
                     result.set_exception(error)
         finally:
             connection.close()
             self._close_socket()
 
-    def _wait_for_request(self) -> tuple[list[str], Future[Values]] | None:
+    def _wait_for_request(self) -> Request | None:
         while True:
             with suppress(Empty):
                 return self._requests.get(timeout=IDLE_TIMEOUT_S)
@@ -175,7 +183,7 @@ class Worker(threading.Thread):
                 self._pool.idle_workers.remove(self)
                 return None
 
-    def _query_values(self, connection: Any, keys: list[str]) -> Values:
+    def _query_values(self, connection: Any, keys: list[str], token: str | None) -> Values:
         if self._socket is None:
             connection.ensure_connection()
             with self._socket_lock:
@@ -187,7 +195,7 @@ class Worker(threading.Thread):
             cursor.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED")
             # Otherwise a suspended process would keep the read's locks.
             cursor.execute(f"SET LOCAL idle_in_transaction_session_timeout = '{TIMEOUT_S}s'")
-            values = query_values(cursor, keys, self._pool.max_read_count)
+            values = query_values(cursor, keys, self._pool.max_read_count, token)
             transaction.set_rollback(True, connection.alias)
         return values
 

@@ -34,6 +34,6 @@ def read_values(keys: list[str], table_names: list[str]) -> Values:
             if scope is not None:
                 scope.falls_back_until_s = time.monotonic() + CACHE_RETRY_DELAY_S
     try:
-        return read_fallback(keys)
+        return read_fallback(keys, None if scope is None else scope.get_session().latest_token)
     finally:
         record_database_read()

@@ -28,6 +28,7 @@ import dev.fencecache.postgres.failover.Observations;
 import dev.fencecache.postgres.failover.PrimaryStatus;
 import dev.fencecache.postgres.failover.Problem;
 import dev.fencecache.postgres.failover.ProblemReporter;
+import dev.fencecache.postgres.failover.RefusalRecorder;
 import dev.fencecache.postgres.failover.ReplicationBarrier;
 import dev.fencecache.postgres.failover.ReplicationTracker;
 import dev.fencecache.postgres.failover.ServerStatus;
@@ -98,6 +99,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
 
   private final LogCleaner cleaner;
   private final SessionCleaner sessionCleaner;
+  private final RefusalRecorder refusalRecorder;
   private final ListingMaintainer listingMaintainer;
   private final PermitDrawer permitDrawer;
   private final TableMonitor tableMonitor;
@@ -146,6 +148,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     tableMetrics = new TableMetrics(context, executor, catalogCache);
     tableMonitor = new TableMonitor(context, executor);
     sessionCleaner = new SessionCleaner(executor);
+    refusalRecorder = new RefusalRecorder(executor);
     permitDrawer = new PermitDrawer(executor, sequencer);
     cleaner = new LogCleaner(executor, catalogCache, settings);
   }
@@ -589,6 +592,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     // A server whose rounds keep failing passes through CHECKING, which does not end its problem.
     if (decision.state() != State.CHECKING && !timers.isEmpty()) {
       reporter.setProblems(listProblems(decision));
+      refusalRecorder.recordDecision(decision);
     }
     decisions.retryCalls();
   }
@@ -619,6 +623,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     if (machine.isWritable()) {
       cleaner.startCleanup(sequencer.getLog());
       sessionCleaner.startCleanup();
+      refusalRecorder.forgetStoredDecision();
       tableMetrics.measureOutbox();
     }
   }

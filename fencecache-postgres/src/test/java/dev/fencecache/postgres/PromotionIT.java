@@ -91,6 +91,40 @@ class PromotionIT extends PostgresFixture {
   }
 
   @Test
+  void fallbackRefusesServerForAsLongAsOriginDoes() {
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+    assertThat(findFallbackError()).isEmpty();
+
+    standby.runSql("SELECT pg_promote()");
+    TestOrigin.waitUntil(() -> findFallbackError().contains("another server was promoted"));
+
+    standby.crash();
+    TestOrigin.waitUntil(() -> origin.canProbe() && findFallbackError().isEmpty());
+  }
+
+  @Test
+  void fallbackRefusesServerWithoutOriginUntilItIsConfirmed() {
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+    standby.runSql("SELECT pg_promote()");
+    TestOrigin.waitUntil(() -> findFallbackError().contains("another server was promoted"));
+
+    origin.runWhilePaused(
+        () -> {
+          server.runSql(CONFIRM_SQL);
+          assertThat(findFallbackError()).isEmpty();
+        });
+  }
+
+  private String findFallbackError() {
+    try {
+      ListingFixture.readValues(connection, List.of("product:1"), 1);
+      return "";
+    } catch (SQLException e) {
+      return e.toString();
+    }
+  }
+
+  @Test
   void resumesOnceUnconfirmedServerIsStopped() {
     TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
     standby.runSql("SELECT pg_promote()");

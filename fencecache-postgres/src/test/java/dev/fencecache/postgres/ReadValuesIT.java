@@ -3,12 +3,17 @@ package dev.fencecache.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fencecache.postgres.failover.FailoverMode;
+import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.local.LocalServer;
 import dev.fencecache.postgres.schema.Installer;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -17,6 +22,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The function with which applications compute values while the cache is unavailable. */
 class ReadValuesIT extends ListingFixture {
+  private static final String APPEND_SQL =
+      "SELECT history_id, position FROM fencecache.append_batch(0, 0)";
   private static final String TAG_VIEWS =
       """
       "tagged": {"table": "tag", "list": true, "key": ["name"], "order_by": ["product_id"],
@@ -150,6 +157,36 @@ class ReadValuesIT extends ListingFixture {
         .hasMessageContaining("not confirmed");
     Sql.runStatements(promoted, "SELECT fencecache.confirm_primary()");
     assertThat(readValues(promoted, List.of("seller:1"), 1)).singleElement().isNotNull();
+  }
+
+  @Test
+  void refusesOnlyTokenBeyondTheForkOfPromotedServer() throws Exception {
+    installTable("seller");
+    FailoverMode.FENCED.store(connection);
+    Row shared = Sql.queryRow(connection, APPEND_SQL);
+    LocalServer standby = startStandby();
+    waitForReplay(standby, server);
+    standby.runSql("SELECT pg_promote()");
+    runSql("UPDATE seller SET name = 'lost'");
+    Row lost = Sql.queryRow(connection, APPEND_SQL);
+    Connection promoted = registerResource(standby.openConnection());
+
+    // The second pass follows the promoted server's first round, which begins another history.
+    for (int pass = 0; pass < 2; pass++) {
+      requireTokenPosition(promoted, shared);
+      assertThatThrownBy(() -> requireTokenPosition(promoted, lost))
+          .hasMessageContaining("lost commits");
+      standby.runSql("UPDATE seller SET name = 'new'", APPEND_SQL);
+    }
+  }
+
+  private static void requireTokenPosition(Connection session, Row batch) throws SQLException {
+    ByteBuffer token = ByteBuffer.allocate(21).put((byte) 1);
+    token.putLong(batch.getLong("history_id")).putLong(batch.getLong("position"));
+    Sql.runStatements(
+        session,
+        "SELECT fencecache.require_token_position(?)",
+        Base64.getUrlEncoder().encodeToString(token.array()));
   }
 
   @Test

@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class DatabaseFallback {
   private static final String QUERY =
-      "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SELECT * FROM fencecache.read_values(?, ?)";
+      "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SELECT * FROM fencecache.read_values(?, ?);"
+          + " SELECT fencecache.require_token_position(?)";
 
   // Invariant: below the staleness bound. An answer is at most this old when the caller gets it.
   private static final int TIMEOUT_SECONDS = 3;
@@ -88,18 +89,18 @@ final class DatabaseFallback {
     if (!readPermits.tryAcquire()) {
       throw createOverload();
     }
-    List<byte @Nullable []> values = awaitValues(keys);
+    List<byte @Nullable []> values = awaitValues(keys, session.findToken());
     hasLoggedFailure.set(false);
     session.recordDatabaseRead();
     return values;
   }
 
   /** Releases the caller's permit once the query has ended, which can be after the timeout. */
-  private List<byte @Nullable []> awaitValues(List<String> keys) {
+  private List<byte @Nullable []> awaitValues(List<String> keys, @Nullable String token) {
     long startNanos = clock.getAsLong();
     try {
       List<byte @Nullable []> values =
-          CompletableFuture.supplyAsync(() -> queryValues(keys), threads)
+          CompletableFuture.supplyAsync(() -> queryValues(keys, token), threads)
               .whenComplete((result, error) -> readPermits.release())
               .copy()
               .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
@@ -138,7 +139,7 @@ final class DatabaseFallback {
   }
 
   /** Runs on another thread, because a data source can return the calling thread's transaction. */
-  private List<byte @Nullable []> queryValues(List<String> keys) {
+  private List<byte @Nullable []> queryValues(List<String> keys, @Nullable String token) {
     try (Connection recorded = dataSource.getConnection()) {
       var connection =
           (Connection) Objects.requireNonNull(RecordingConnection.unwrapProxy(recorded));
@@ -150,6 +151,7 @@ final class DatabaseFallback {
         statement.setQueryTimeout(TIMEOUT_SECONDS);
         statement.setArray(1, connection.createArrayOf("text", keys.toArray()));
         statement.setInt(2, maxReadCount);
+        statement.setString(3, token);
         var values = new ArrayList<byte @Nullable []>();
         statement.execute();
         statement.getMoreResults();

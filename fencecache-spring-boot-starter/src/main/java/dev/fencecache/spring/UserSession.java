@@ -89,6 +89,12 @@ final class UserSession {
     return session == null ? null : getSession();
   }
 
+  /** Returns a token for what the user has seen, without starting a session. */
+  @Nullable String findToken() {
+    Session current = findUsedSession();
+    return current == null ? token : current.exportToken();
+  }
+
   /** Returns the session for one call of the client bean {@code owner}. */
   Session selectSession(FenceCacheClient owner) {
     if (owner.equals(client.get())) {

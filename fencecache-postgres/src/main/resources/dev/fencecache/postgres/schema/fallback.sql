@@ -55,6 +55,9 @@ BEGIN
     RAISE object_not_in_prerequisite_state USING MESSAGE = 'the server is a standby, whose rows can be stale';
   ELSIF fencecache.needs_confirmation() THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE = 'this server was promoted and is not confirmed as the primary';
+  ELSIF EXISTS (SELECT FROM fencecache.history WHERE refused_stamp = fencecache.get_timeline_stamp()) THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE =
+      'an origin has seen that another server was promoted; if that one is stopped, run "SELECT fencecache.confirm_primary()"';
   END IF;
   -- A setting of the caller's own role or session says nothing about the server.
   IF current_setting('default_transaction_read_only')::boolean THEN
@@ -71,6 +74,38 @@ BEGIN
         'key_prefix=%s is not served, because %s; run "fencecache postgres install"', to_json(prefix), problem);
     END IF;
   END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION fencecache.decode_integer(bytes bytea) RETURNS bigint LANGUAGE sql IMMUTABLE AS $$
+  SELECT ('x' || lpad(encode(bytes, 'hex'), 16, '0'))::bit(64)::bigint
+$$;
+
+-- Raises if this database lacks a position that a session's token covers, as after a restore or a lossy failover.
+-- It follows read_values in its transaction. SessionToken defines the format. A malformed token covers nothing.
+CREATE OR REPLACE FUNCTION fencecache.require_token_position(token text) RETURNS void
+LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  bytes bytea;
+  token_history_id bigint;
+  highest_floor numeric;
+BEGIN
+  IF token !~ '^A[Q-Za-f][A-Za-z0-9_-]+$' OR length(token) < 28 OR length(token) % 16 <> 12 THEN
+    RETURN;
+  END IF;
+  bytes := decode(translate(token, '-_', '+/'), 'base64');
+  token_history_id := fencecache.decode_integer(substr(bytes, 2, 8));
+  highest_floor := fencecache.decode_integer(substr(bytes, 10, 8))::numeric + (
+    SELECT coalesce(max(fencecache.decode_integer(substr(bytes, start, 4))), 0)
+      FROM generate_series(26, length(bytes) - 4, 12) start);
+  -- Only a physical copy has a prefix of the log. Until a round has begun its history, it ends at the last batch.
+  IF highest_floor > 0 AND NOT EXISTS (
+    SELECT FROM fencecache.history
+     WHERE database_identity = fencecache.get_database_identity() AND highest_floor <= CASE
+             WHEN id = token_history_id THEN (SELECT max(position) FROM fencecache.batch)
+             ELSE fork_positions[array_position(ancestor_ids, token_history_id)] END) THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE =
+      'the database may have lost commits that this session has seen; the cache reports that once it answers';
+  END IF;
 END $$;
 
 -- Returns each key's value as the cache does, or NULL for "no such row". Its locks and settings last until the

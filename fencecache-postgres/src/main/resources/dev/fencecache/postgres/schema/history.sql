@@ -64,7 +64,7 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM set_config('synchronous_commit', 'local', true), fencecache.accept_timeline();
   UPDATE fencecache.history
-     SET confirmed_at = clock_timestamp(), confirmed_server_started_at = pg_postmaster_start_time()
+     SET confirmed_at = clock_timestamp(), confirmed_server_started_at = pg_postmaster_start_time(), refused_stamp = NULL
    WHERE id IS NOT NULL;
 END $$;
 

@@ -13,7 +13,7 @@ import java.util.zip.CRC32C;
  * A session's floors as text: URL-safe Base64 of a format version, {@code historyId}, {@code
  * baseFloor}, pairs of key hash and distance from {@code baseFloor}, and a checksum. The checksum
  * detects truncation, which would silently lose floors. It does not authenticate: positions are
- * verified against a probe.
+ * verified against a probe. The SQL function {@code require_token_position} parses it too.
  */
 public record SessionToken(long historyId, long baseFloor, List<KeyFloor> keyFloors) {
   private static final byte FORMAT_VERSION = 1;
