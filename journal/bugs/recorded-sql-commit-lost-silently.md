@@ -21,5 +21,5 @@
 - A commit that is recorded only after the client has entered the new history.
 - A commit without a probe that is lost on the same timeline: by a crash with `synchronous_commit = off`, or by a restored copy that has every position that the client had seen.
 - A commit without a probe, while the origin or relay that answers is of a release without the count.
-- A commit of an earlier request in Spring, Django or Express, unless a read has since put it into the token. The commit cookie is a random id, with no history or position, so the next request's probe runs in the new history. `test_user_is_told_of_lost_commit_that_no_read_followed` is expected to fail.
+- A commit of an earlier request in Spring, Django or Express, unless a read has since put it into the token. The commit cookie is a random id, with no history or position, so the next request's probe runs in the new history. [It stays open](web-user-not-told-of-lost-commit.md).
 - A commit of the same request in Django or Express, whose packages have no periodic probes. Spring's request has the fix once it has called the cache, since it then has a `Session`.
