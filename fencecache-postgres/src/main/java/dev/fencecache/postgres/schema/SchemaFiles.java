@@ -75,7 +75,8 @@ final class SchemaFiles {
           "has_overwritten_later_write",
           "has_superseded_bulk_write",
           "has_superseded_indirect_write",
-          "record_write");
+          "record_write",
+          "summarize_page");
 
   private static final Pattern CREATE_STATEMENT =
       Pattern.compile("CREATE [A-Z ]+ fencecache\\.(\\w+)");
