@@ -49,7 +49,7 @@ A log row per statement, with the summary updated in the trigger, needs one of t
 
 It changes only tables that no view reads.
 
-- Keys are compared with their type's `=` instead of as two records. After a change of the type, `=` can run a user's cast with the installer's rights, or equate 1 and 1.0. So a test of the type, which is constant in the plan, precedes it.
+- Keys are compared with their type's `=` instead of as two records. After a change of the type, `=` can equate 1 and 1.0. So a test of the type, which is constant in the plan, precedes it (`KeyChangeIT`). That also keeps `=` from running a user's cast, although we found no type for which it would.
 - The write id selects the rows that check the size limits, in place of the clock. The general path keeps the clock: its rows need not write WAL, so a whole statement could have one id.
 - An unpartitioned table's plan omits the test for partitions.
 - A delete takes the update's path, and an insert skips it.

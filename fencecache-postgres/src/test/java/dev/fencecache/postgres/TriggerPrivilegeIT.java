@@ -85,29 +85,6 @@ class TriggerPrivilegeIT extends PostgresFixture {
     assertThat(queryLong(connection, "SELECT count(*) FROM item")).isEqualTo(1);
   }
 
-  /** The type has no equality operator, so {@code =} would resolve to that of the cast's target. */
-  @ParameterizedTest
-  @ValueSource(strings = {"integer", "uuid", "date"})
-  void comparesNoKeysThroughCastThatTableOwnerDefines(String keyType) throws SQLException {
-    Sql.runStatements(otherRole, "CREATE TABLE item (id %s PRIMARY KEY)".formatted(keyType));
-    installTable("item");
-
-    Sql.runStatements(
-        otherRole,
-        """
-        CREATE TYPE code AS (letter text);
-        CREATE FUNCTION fail(code) RETURNS %1$s LANGUAGE plpgsql AS 'BEGIN RAISE division_by_zero; END';
-        CREATE CAST (code AS %1$s) WITH FUNCTION fail AS IMPLICIT;
-        ALTER TABLE item ALTER id TYPE code USING ROW('a');
-        INSERT INTO item VALUES (ROW('a'));
-        UPDATE item SET id = id;
-        DELETE FROM item
-        """
-            .formatted(keyType));
-
-    assertThat(queryLong(connection, "SELECT count(*) FROM item")).isZero();
-  }
-
   private void attachTrigger() throws SQLException {
     String function =
         Sql.queryRow(

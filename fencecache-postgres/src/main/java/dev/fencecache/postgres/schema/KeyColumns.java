@@ -79,8 +79,8 @@ public record KeyColumns(List<String> names, List<KeyType> types) {
 
   /**
    * Returns the SQL condition that two rows have the same key, or that one has none. It is NULL if
-   * a column no longer has its key type, whose operator could run a user's cast. The test of the
-   * types is constant in the plan.
+   * a column no longer has its key type, whose {@code =} could hold for two spellings. The test of
+   * the types is constant in the plan.
    */
   String createSameOrNullTest(String oldQualifier, String newQualifier) {
     IntFunction<String> oldColumn = index -> oldQualifier + quoteIdentifier(names.get(index));
