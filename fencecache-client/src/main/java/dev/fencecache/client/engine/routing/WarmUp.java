@@ -58,7 +58,8 @@ final class WarmUp {
   }
 
   boolean isWarmFor(Key key) {
-    return includesKey(warmShare, key) || includesKey(computeShare(), key);
+    // With ||, the few keys between the two shares would take a branch that the JIT has left out.
+    return includesKey(includesKey(warmShare, key) ? warmShare : computeShare(), key);
   }
 
   /** Returns the share of keys for which the node is warm. */
