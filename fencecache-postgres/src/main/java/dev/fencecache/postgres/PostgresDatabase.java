@@ -98,6 +98,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private final CommitQueue reservedCommitQueue;
 
   private final LogCleaner cleaner;
+  private final ProbeThrottle probeThrottle;
   private final SessionCleaner sessionCleaner;
   private final RefusalRecorder refusalRecorder;
   private final ListingMaintainer listingMaintainer;
@@ -150,6 +151,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     sessionCleaner = new SessionCleaner(executor);
     refusalRecorder = new RefusalRecorder(executor);
     permitDrawer = new PermitDrawer(executor, sequencer);
+    probeThrottle = new ProbeThrottle(context);
     cleaner = new LogCleaner(executor, catalogCache, settings);
   }
 
@@ -232,6 +234,10 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
 
   @Override
   public void probe(Callback<LogPosition> callback) {
+    probeThrottle.startProbe(() -> runProbe(callback));
+  }
+
+  private void runProbe(Callback<LogPosition> callback) {
     if (checkPrimary(callback)) {
       listingMaintainer.awaitListings(
           _ -> true,
@@ -637,6 +643,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     @Override
     public void onPage(Page page) {
       tableMetrics.countWrites(page.keys());
+      probeThrottle.countWrites(page.keys().size());
       replication.onPage(page.end().position(), page.keys(), !page.prefixes().isEmpty());
     }
 
