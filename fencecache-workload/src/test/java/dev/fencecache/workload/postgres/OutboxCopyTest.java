@@ -5,10 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fencecache.workload.TestWorkloads;
 import dev.fencecache.workload.format.Overrides;
 import dev.fencecache.workload.format.WorkloadParser;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class OutboxCopyTest {
+  @Test
+  void supportsTheMarketplace() {
+    var document = WorkloadParser.readDocument(Path.of("../workloads/marketplace.json"));
+
+    assertThat(OutboxCopy.supportsWorkload(WorkloadParser.parseWorkload(document, Overrides.NONE)))
+        .isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "1, 100, 20, cache, true",
