@@ -51,3 +51,15 @@ On three CPUs the common pool has two threads. Both waited for `LocalServer`'s l
 ## A returning client that was left out
 
 `ZoneRunIT` once scored 528 of 600 requests a second on a host with much steal time. The shortfall equals the last 4 s of the lost client, which follow its handover. The runner took a client that was still starting as finished, and so excluded its requests when the run ended first. Its outage now ends with the handover, and the runner waits for it. The cause was found by reading, and `GeneratorProcessTest` holds the JVM before `main` to show it. `marketplace.json` has 10 s more after `zone_return`, and its clients start within seconds.
+
+## The runner's own CPU
+
+In the sale at scale 0.5, the runner's process takes 0.29 cores and its `ss` calls 0.175, neither of which a report counts. With `--processes`, `ss` reads every file descriptor of the machine. The monitor now passes that option only when it sees a new socket. With about 310 processes and 940 sockets, the calls fell from 0.063 to 0.021 cores, in one pair of runs side by side.
+
+The rest was profiled and left:
+
+| Work | Cost | Why it stays |
+|---|---|---|
+| Listing PostgreSQL's processes, and the clients' threads | 0.045 cores in that run | Sampling less often would move CPU time between phases. |
+| A client's SQL threads | 0.04 cores at 240 transactions a second | Most of it is the driver and its socket calls. |
+| The runner's other code in a client | Under a fifth of the client's samples | No method has over 3%. The largest verifies each answer's bytes. |

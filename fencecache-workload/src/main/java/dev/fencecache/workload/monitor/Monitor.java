@@ -23,6 +23,7 @@ public final class Monitor {
   private final MachineCounters machine;
   private final @Nullable ZoneTraffic zoneTraffic;
   private final List<ProcessTracker> trackers;
+  private final TcpSockets sockets = new TcpSockets();
 
   public Monitor(
       Workload workload,
@@ -87,7 +88,7 @@ public final class Monitor {
   private void recordZoneTraffic(ValueTable increases) {
     if (zoneTraffic != null) {
       zoneTraffic.recordIncreases(
-          TcpSockets.listSockets(),
+          sockets.listSockets(),
           trackers.stream().flatMap(tracker -> tracker.findSocketOwner().stream()).toList(),
           increases);
     }

@@ -30,14 +30,15 @@ class ZoneTrafficTest {
       traffic.addListener(
           loopback.getHostAddress(), listener.getLocalPort(), "listener", listenerRole);
       traffic.excludeStoreReplication();
+      var sockets = new TcpSockets();
       var owners = List.of(new ZoneTraffic.Owner(ProcessHandle.current().pid(), "source", role));
       exchangeBytes(connecting, accepted);
-      traffic.recordIncreases(TcpSockets.listSockets(), owners, ValueTable.createEmpty());
+      traffic.recordIncreases(sockets.listSockets(), owners, ValueTable.createEmpty());
       var counters = ValueTable.createEmpty();
       counters.mergeValue("client", LoadGenerator.VALUE_BYTES_METRIC, 1000, Double::sum);
 
       exchangeBytes(connecting, accepted);
-      traffic.recordIncreases(TcpSockets.listSockets(), owners, counters);
+      traffic.recordIncreases(sockets.listSockets(), owners, counters);
 
       assertThat(ZoneTraffic.computeShare(counters)).isEqualTo(expectedShare);
     }
