@@ -108,8 +108,8 @@ final class ReadDispatcher {
   ReadDispatcher(NodeContext context, Reader reader) {
     this.context = context;
     this.reader = reader;
-    sharedQueue = new SharedQueue(SHARED_QUERY_COUNT, ReadMergeWindow.createForMisses());
-    backgroundQueue = new SharedQueue(BACKGROUND_QUERY_COUNT, ReadMergeWindow.createForRefreshes());
+    sharedQueue = new SharedQueue(SHARED_QUERY_COUNT);
+    backgroundQueue = new SharedQueue(BACKGROUND_QUERY_COUNT);
   }
 
   void addRead(PendingRead read) {
@@ -265,8 +265,8 @@ final class ReadDispatcher {
   private final class SharedQueue extends ReadQueue {
     private final int maxQueryCount;
 
-    SharedQueue(int maxQueryCount, ReadMergeWindow mergeWindow) {
-      super(context, mergeWindow);
+    SharedQueue(int maxQueryCount) {
+      super(context);
       this.maxQueryCount = maxQueryCount;
     }
 
@@ -328,7 +328,7 @@ final class ReadDispatcher {
     private long marginalCostNanos = getKeyCostNanos();
 
     TableQueue(Definition definition) {
-      super(context, ReadMergeWindow.createForMisses());
+      super(context);
       this.definition = definition;
     }
 

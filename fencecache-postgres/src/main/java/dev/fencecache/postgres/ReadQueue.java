@@ -42,7 +42,7 @@ abstract class ReadQueue {
   private record DeferredRead(PendingRead read, boolean mustRunAlone) {}
 
   private final NodeContext context;
-  private final ReadMergeWindow mergeWindow;
+  private final ReadMergeWindow mergeWindow = new ReadMergeWindow();
   private final ArrayDeque<PendingRead> reads = new ArrayDeque<>();
   private final PriorityQueue<DeferredRead> deferredReads =
       new PriorityQueue<>(
@@ -57,8 +57,7 @@ abstract class ReadQueue {
   private int deferredQueryCount;
   private boolean wasLastQueryDeferred;
 
-  ReadQueue(NodeContext context, ReadMergeWindow mergeWindow) {
-    this.mergeWindow = mergeWindow;
+  ReadQueue(NodeContext context) {
     this.context = context;
   }
 
@@ -178,8 +177,8 @@ abstract class ReadQueue {
     waitingKeyCount += read.keys().size();
     if (reads.isEmpty()
         || reads.size() + 1 == mergeWindow.getExpectedReadCount()
-        || (previousKeyCount < mergeWindow.getMinKeyCount()
-            && waitingKeyCount >= mergeWindow.getMinKeyCount())) {
+        || (previousKeyCount < ReadMergeWindow.MIN_KEY_COUNT
+            && waitingKeyCount >= ReadMergeWindow.MIN_KEY_COUNT)) {
       context.execute(this::startQueries);
     }
   }

@@ -30,7 +30,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The queues of reads in simulated time, in front of a server with a fixed cost per key. */
@@ -257,17 +256,15 @@ class ReadDispatcherTest {
     assertThat(product.statementCount).isLessThan(400);
   }
 
-  @ParameterizedTest
-  @CsvSource({"20, 20, 1", "400, 102, 11"})
-  void mergesOnlyFrequentRefreshes(int readsPerSecond, int maxStatementCount, int maxMillis) {
+  @Test
+  void startsFrequentRefreshesOfManyKeysAtOnce() {
     isBackground = true;
-    keysPerRead = 12;
+    keysPerRead = 20;
 
-    List<Outcome> outcomes = product.startReads(readsPerSecond, 1);
+    List<Outcome> outcomes = product.startReads(1000, 1);
 
     assertAllUseful(outcomes, 1);
-    assertThat(outcomes).allMatch(outcome -> outcome.latency.toMillis() <= maxMillis);
-    assertThat(product.statementCount).isLessThanOrEqualTo(maxStatementCount);
+    assertThat(outcomes).allMatch(outcome -> outcome.latency.toMillis() < 1);
   }
 
   private void assertUnavailableButNotOverloaded(List<Outcome> outcomes, int remainingSeconds) {
