@@ -290,6 +290,7 @@ final class CacheService {
     byte[] value = answer.value();
     if (state.fillEntry(key, answer, leaseId != CacheMessage.NO_LEASE || leases.hasMiss(key))) {
       feed.recordFill(key, delta);
+      refresher.recordFill(key);
       if (value != null) {
         largeKeys.recordFill(key, value.length);
       }

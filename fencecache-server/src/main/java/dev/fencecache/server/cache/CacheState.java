@@ -214,6 +214,12 @@ final class CacheState implements FeedSource {
         && entries.hasReaders(address);
   }
 
+  /** Returns the recent reads of the key's entry, or 0 if it has none. */
+  int getReadCount(Key key) {
+    long address = entries.findEntry(key);
+    return address == EntryStore.NO_ENTRY ? 0 : entries.getReadCount(address);
+  }
+
   /** Makes the key's entry, which no reader has asked for, a spare one. */
   void markUnread(Key key) {
     long address = entries.findEntry(key);

@@ -4,11 +4,15 @@ import dev.fencecache.core.cluster.Location;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.link.PrimaryLocator;
 import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,7 +30,12 @@ final class RefreshSources {
   private final PrimaryLocator locator;
   private final Set<Member> busyOrigins = new HashSet<>();
   private final Map<Member, Backoff> backoffs = new HashMap<>();
-  private List<List<Member>> replicaTiers = List.of();
+  // The positions of the replicas whose latest call has succeeded or was refused temporarily.
+  private final Map<Member, Long> positions = new LinkedHashMap<>();
+  private List<List<Member>> replicaTiers = List.of(List.of());
+
+  /** A replica that has reached at least {@code position}. */
+  record ReplicaPosition(Member replica, long position) {}
 
   private record Backoff(long startNanos, long durationNanos) {}
 
@@ -41,6 +50,44 @@ final class RefreshSources {
         membership.findMember(context.getNodeId()).map(Member::location).orElse(Location.UNKNOWN);
     replicaTiers = List.of(replicas.stream().filter(location::containsMember).toList(), replicas);
     backoffs.keySet().retainAll(membership.members());
+    positions.keySet().retainAll(replicas);
+  }
+
+  boolean isReplica(Member origin) {
+    return replicaTiers.getLast().contains(origin);
+  }
+
+  /** Ignores an {@code origin} that is no replica. */
+  void recordPosition(Member origin, long position) {
+    if (isReplica(origin)) {
+      positions.put(origin, position);
+    }
+  }
+
+  /** Returns whether a replica that replied with {@code error} can serve the same call later. */
+  static boolean isTemporaryRefusal(RequestError error) {
+    return error.code() == ErrorCode.BEHIND || error.code() == ErrorCode.OVERLOADED;
+  }
+
+  void recordError(Member origin, RequestError error) {
+    LogPosition position = error.sourcePosition();
+    if (!isTemporaryRefusal(error)) {
+      positions.remove(origin);
+    } else if (position != null) {
+      recordPosition(origin, position.position());
+    }
+  }
+
+  boolean hasAnsweringReplica() {
+    return !positions.isEmpty();
+  }
+
+  /** Returns the replica with the highest known position, or null if no replica answers. */
+  @Nullable ReplicaPosition findLeadingReplica() {
+    return positions.entrySet().stream()
+        .max(Map.Entry.comparingByValue())
+        .map(entry -> new ReplicaPosition(entry.getKey(), entry.getValue()))
+        .orElse(null);
   }
 
   /** Returns the origin for a call, or null if the preferred ones all have a call in progress. */

@@ -21,7 +21,7 @@ import dev.fencecache.server.cache.feed.FeedService;
 import dev.fencecache.server.stream.OneWayLinks;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * Reads the new values of written rows before a reader misses them, because SQL writers send none.
  * It covers the slots that this node owns, or reports to the feed while their owner is out. A row
  * in such a batch costs the database a small part of what a miss does. Only rows with readers are
- * read, with spare capacity, and each result is an ordinary fill. Confined to the event loop.
+ * read, with spare capacity, and each result is an ordinary fill. While every replica lags, most
+ * rows become {@link DeferredRefreshes}. Confined to the event loop.
  */
 final class RowRefresher {
   // Shorter than a tick of the feed, so that a hot key's value follows its fence in time.
@@ -39,9 +40,8 @@ final class RowRefresher {
   private static final int MAX_BATCH_KEY_COUNT = 128;
   private static final int MAX_PENDING_KEY_COUNT = 4096;
   private static final int MAX_ENTRY_BYTES = 32 * 1024;
-
-  /** This many refreshes cost as much as one miss (journal/main-job-profile.md). */
-  private static final int MEAN_UNREAD_REFRESH_COUNT = 4;
+  // An origin polls the position of an idle replica this often.
+  private static final long DEFERRED_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
   private final NodeContext context;
   private final CacheState state;
@@ -53,10 +53,14 @@ final class RowRefresher {
   private final OneWayLinks copies;
   private final Counter readCounter;
   private final Counter droppedCounter;
-  private final LinkedHashSet<Key> pendingKeys = new LinkedHashSet<>();
+  private final Counter deferredCounter;
+  private final LinkedHashMap<Key, Refresh> pending = new LinkedHashMap<>();
+  private final DeferredRefreshes deferred;
   private Placement placement = Placement.of(Membership.EMPTY);
   private SlotSet ownedSlots = SlotSet.of();
   private @Nullable Timer timer;
+  // Not null while a deferred batch is scheduled or in progress.
+  private @Nullable Timer deferredTimer;
   private long sentAtNanos;
 
   RowRefresher(
@@ -75,6 +79,8 @@ final class RowRefresher {
     copies = new OneWayLinks(context);
     readCounter = context.getMetrics().getCounter("refreshes_total", "outcome", "read");
     droppedCounter = context.getMetrics().getCounter("refreshes_total", "outcome", "dropped");
+    deferredCounter = context.getMetrics().getCounter("refreshes_total", "outcome", "deferred");
+    deferred = new DeferredRefreshes(state::getFence);
     sentAtNanos = context.getClock().readNanos();
   }
 
@@ -88,31 +94,40 @@ final class RowRefresher {
   /** Precedes the invalidation of {@code record}. */
   void recordWrite(OutboxRecord record) {
     Key key = record.key();
-    if ((ownedSlots.contains(key.getSlot()) || feed.isReported(key.getSlot()))
-        && (state.hasReaders(key, MAX_ENTRY_BYTES) || feed.isHot(key))) {
-      enqueueKey(key);
+    if (ownedSlots.contains(key.getSlot()) || feed.isReported(key.getSlot())) {
+      deferred.recordWrite(key);
+      if (state.hasReaders(key, MAX_ENTRY_BYTES) || feed.isHot(key)) {
+        enqueueRefresh(new Refresh(key, state.getReadCount(key)));
+      }
     }
+  }
+
+  /** Records that the node has stored a new entry for {@code key}. */
+  void recordFill(Key key) {
+    deferred.recordFill(key);
   }
 
   /** Returns whether the refresh of a row that has had no reader since is its last. */
   boolean drawLastRefresh() {
-    return context.getRandom().nextInt(MEAN_UNREAD_REFRESH_COUNT) == 0;
+    return context.getRandom().nextInt(Refresh.REFRESHES_PER_MISS) == 0;
   }
 
   void close() {
     if (timer != null) {
       timer.cancel();
     }
+    if (deferredTimer != null) {
+      deferredTimer.cancel();
+    }
     caller.cancelCalls();
     copies.closeLinks();
   }
 
-  private void enqueueKey(Key key) {
-    if (pendingKeys.size() >= MAX_PENDING_KEY_COUNT) {
-      pendingKeys.removeFirst();
-      droppedCounter.increment();
+  private void enqueueRefresh(Refresh refresh) {
+    if (pending.size() >= MAX_PENDING_KEY_COUNT) {
+      deferOrDrop(pending.pollFirstEntry().getValue());
     }
-    pendingKeys.add(key);
+    pending.put(refresh.key(), refresh);
     if (timer == null) {
       long delayNanos = sentAtNanos + MIN_INTERVAL_NANOS - context.getClock().readNanos();
       timer =
@@ -126,28 +141,98 @@ final class RowRefresher {
   }
 
   private void sendBatches() {
-    for (Member origin; !pendingKeys.isEmpty() && (origin = sources.acquireOrigin()) != null; ) {
+    for (Member origin; !pending.isEmpty() && (origin = sources.acquireOrigin()) != null; ) {
       sendBatch(origin);
     }
   }
 
   private void sendBatch(Member origin) {
-    var keys = new ArrayList<Key>();
-    while (!pendingKeys.isEmpty() && keys.size() < MAX_BATCH_KEY_COUNT) {
-      Key key = pendingKeys.removeFirst();
+    boolean isPrimary = !sources.isReplica(origin);
+    var batch = new ArrayList<Refresh>();
+    while (!pending.isEmpty() && batch.size() < MAX_BATCH_KEY_COUNT) {
+      Refresh refresh = pending.pollFirstEntry().getValue();
       // A reader or the writer's client can have supplied the value.
-      if (state.getEntryBytes(key) == 0) {
-        keys.add(key);
+      if (state.getEntryBytes(refresh.key()) == 0
+          && !(isPrimary && deferred.isDeferralCheaper(refresh) && tryDefer(refresh))) {
+        batch.add(refresh);
       }
     }
-    if (keys.isEmpty()) {
+    if (batch.isEmpty()) {
       sources.releaseOrigin(origin, /* failed= */ false);
       return;
     }
+    sentAtNanos = context.getClock().readNanos();
+    readRows(
+        origin,
+        batch,
+        MAX_WAIT_MILLIS,
+        Callback.of(
+            reply -> {
+              sources.releaseOrigin(origin, /* failed= */ false);
+              if (sources.isReplica(origin)) {
+                deferred.resetCounts();
+              }
+              storeAnswers(origin, batch, reply);
+              sendBacklog();
+            },
+            error -> handleFailure(origin, batch, error)));
+  }
+
+  private void deferOrDrop(Refresh refresh) {
+    if (state.getEntryBytes(refresh.key()) > 0 || !tryDefer(refresh)) {
+      droppedCounter.increment();
+    }
+  }
+
+  private boolean tryDefer(Refresh refresh) {
+    if (!sources.hasAnsweringReplica()
+        || feed.isHot(refresh.key())
+        || !deferred.tryAddRefresh(refresh)) {
+      return false;
+    }
+    deferredCounter.increment();
+    if (deferredTimer == null) {
+      deferredTimer = context.schedule(DEFERRED_INTERVAL_NANOS, this::sendDeferredBatch);
+    }
+    return true;
+  }
+
+  /** Repeats itself, with one call at a time, until no deferred refresh remains. */
+  private void sendDeferredBatch() {
+    RefreshSources.ReplicaPosition leader = sources.findLeadingReplica();
+    if (leader == null || deferred.isEmpty()) {
+      droppedCounter.add(deferred.removeAll());
+      deferredTimer = null;
+      return;
+    }
+    List<Refresh> batch = deferred.selectBatch(leader.position(), MAX_BATCH_KEY_COUNT);
+    readRows(
+        leader.replica(),
+        batch,
+        /* maxWaitMillis= */ 0,
+        Callback.of(
+            reply -> {
+              deferred.removeBatch(batch);
+              storeAnswers(leader.replica(), batch, reply);
+              long delayNanos = batch.size() == MAX_BATCH_KEY_COUNT ? 0 : DEFERRED_INTERVAL_NANOS;
+              deferredTimer = context.schedule(delayNanos, this::sendDeferredBatch);
+            },
+            error -> {
+              sources.recordError(leader.replica(), error);
+              if (!RefreshSources.isTemporaryRefusal(error)) {
+                deferred.removeBatch(batch);
+                droppedCounter.add(batch.size());
+              }
+              deferredTimer = context.schedule(DEFERRED_INTERVAL_NANOS, this::sendDeferredBatch);
+            }));
+  }
+
+  private void readRows(
+      Member origin, List<Refresh> batch, int maxWaitMillis, Callback<Message> callback) {
+    List<Key> keys = batch.stream().map(Refresh::key).toList();
     var floor =
         new LogPosition(
             state.getHistoryId(), keys.stream().mapToLong(state::getFence).max().orElseThrow());
-    sentAtNanos = context.getClock().readNanos();
     caller.callPeer(
         origin,
         callId ->
@@ -156,26 +241,26 @@ final class RowRefresher {
                 keys,
                 floor,
                 OriginMessage.ReadPriority.BACKGROUND,
-                MAX_WAIT_MILLIS,
+                maxWaitMillis,
                 /* withProbe= */ false),
-        Callback.of(
-            reply -> handleReply(origin, keys, reply),
-            error -> handleFailure(origin, keys, error)));
+        callback);
   }
 
-  private void handleReply(Member origin, List<Key> keys, Message message) {
-    sources.releaseOrigin(origin, /* failed= */ false);
-    if (message instanceof OriginMessage.ReadReply reply && reply.answers().size() == keys.size()) {
-      readCounter.add(keys.size());
-      for (int index = 0; index < keys.size(); index++) {
+  private void storeAnswers(Member origin, List<Refresh> batch, Message message) {
+    if (message instanceof OriginMessage.ReadReply reply
+        && reply.answers().size() == batch.size()) {
+      readCounter.add(batch.size());
+      long position = 0;
+      for (int index = 0; index < batch.size(); index++) {
         SignedAnswer answer = reply.answers().get(index);
         if (answer != null) {
-          fillHandler.accept(keys.get(index), answer);
-          fillOtherCopies(keys.get(index), answer);
+          position = Math.max(position, answer.answer().validThrough());
+          fillHandler.accept(batch.get(index).key(), answer);
+          fillOtherCopies(batch.get(index).key(), answer);
         }
       }
+      sources.recordPosition(origin, position);
     }
-    sendBacklog();
   }
 
   /** Another zone's copy is filled from this one when that zone reads the key. */
@@ -188,22 +273,23 @@ final class RowRefresher {
     }
   }
 
-  /** The keys that the primary does not serve are left to their readers. */
-  private void handleFailure(Member origin, List<Key> keys, RequestError error) {
+  /** The keys that the primary does not serve are left to the replicas or their readers. */
+  private void handleFailure(Member origin, List<Refresh> batch, RequestError error) {
     sources.releaseOrigin(origin, /* failed= */ true);
+    sources.recordError(origin, error);
     if (origin.equals(locator.getPrimary())) {
       locator.reportError(error);
-      droppedCounter.add(keys.size());
+      batch.forEach(this::deferOrDrop);
       sendBacklog();
     } else {
-      keys.forEach(this::enqueueKey);
+      batch.forEach(this::enqueueRefresh);
       sendBatches();
     }
   }
 
   /** Sends the keys that have waited for an origin, or that fill a batch. */
   private void sendBacklog() {
-    if (timer == null || pendingKeys.size() >= MAX_BATCH_KEY_COUNT) {
+    if (timer == null || pending.size() >= MAX_BATCH_KEY_COUNT) {
       sendBatches();
     }
   }

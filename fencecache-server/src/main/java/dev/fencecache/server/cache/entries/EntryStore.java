@@ -33,12 +33,14 @@ public final class EntryStore {
   /** The cursor that {@link #scanSlot} returns after a slot's last entry. */
   public static final int END_CURSOR = -1;
 
+  /** The highest result of {@link #getReadCount}. */
+  public static final int MAX_FREQUENCY = 3;
+
   public static final long MIN_MEMORY_BYTES = 1024;
   public static final long MAX_MEMORY_BYTES = 1L << EntryIndex.ADDRESS_BITS;
 
   private static final int GHOST_MEMORY_DIVISOR = 512;
   private static final int PROBATION_MEMORY_DIVISOR = 16;
-  private static final int MAX_FREQUENCY = 3;
 
   // Compaction copies live / (1 - live) bytes per byte written, so above this share it evicts.
   private static final int MAX_LIVE_PERCENT = 90;
