@@ -72,7 +72,7 @@ class RefreshTest {
   }
 
   @Test
-  void refreshesUnreadRowsFourTimesOnAverage() {
+  void refreshesUnreadRowsFourTimes() {
     List<Key> keys = IntStream.range(0, 200).mapToObj(index -> Key.of("row:" + index)).toList();
     scenario.generateReads(keys.size(), 1, keys.iterator()::next);
 
@@ -80,9 +80,20 @@ class RefreshTest {
     long refreshCount = scenario.getCount("cache refreshes_total outcome read");
     writeRows(keys, 5);
 
-    // The mean is 800, and the standard deviation 49.
-    assertThat(refreshCount).isBetween(650L, 950L);
+    assertThat(refreshCount).isEqualTo(4L * keys.size());
     assertThat(scenario.getCount("cache refreshes_total outcome read")).isEqualTo(refreshCount);
+  }
+
+  @Test
+  void keepsRefreshingRowThatIsReadAfterEveryFourthWrite() {
+    long missCount = scenario.getCount("cache reads_total result miss");
+
+    for (int index = 0; index < 10; index++) {
+      writeRows(List.of(KEY), 4);
+      scenario.readValue(scenario.reader);
+    }
+
+    assertThat(scenario.getCount("cache reads_total result miss")).isEqualTo(missCount);
   }
 
   @Test

@@ -254,13 +254,17 @@ final class CacheService {
   }
 
   private void handleFill(Key key, long leaseId, SignedAnswer signedAnswer) {
+    handleFill(key, leaseId, signedAnswer, leaseId != CacheMessage.NO_LEASE || leases.hasMiss(key));
+  }
+
+  private void handleFill(Key key, long leaseId, SignedAnswer signedAnswer, boolean requested) {
     Answer answer = signedAnswer.answer();
     if (answer.historyId() != getHistoryId()) {
       countOutcome("fills_total", "other_history");
     } else if (!signer.verifyAnswer(key, signedAnswer)) {
       countOutcome("fills_total", "invalid_signature");
     } else {
-      storeAnswer(key, leaseId, answer, shareDelta(key, answer));
+      storeAnswer(key, leaseId, answer, shareDelta(key, answer), requested);
     }
   }
 
@@ -286,9 +290,10 @@ final class CacheService {
     return delta;
   }
 
-  private void storeAnswer(Key key, long leaseId, Answer answer, @Nullable AnswerDelta delta) {
+  private void storeAnswer(
+      Key key, long leaseId, Answer answer, @Nullable AnswerDelta delta, boolean requested) {
     byte[] value = answer.value();
-    if (state.fillEntry(key, answer, leaseId != CacheMessage.NO_LEASE || leases.hasMiss(key))) {
+    if (state.fillEntry(key, answer, requested)) {
       feed.recordFill(key, delta);
       refresher.recordFill(key);
       if (value != null) {
@@ -303,16 +308,16 @@ final class CacheService {
     Answer answer = entry.delta().decodeAnswer(state.readBase(key, 0));
     countOutcome("deltas_total", answer == null ? "no_base" : "applied");
     if (answer != null) {
-      storeAnswer(key, CacheMessage.NO_LEASE, answer, entry.delta());
+      storeAnswer(key, CacheMessage.NO_LEASE, answer, entry.delta(), leases.hasMiss(key));
     }
   }
 
-  /** A row that is marked, and that nobody reads before its next write, is not refreshed again. */
-  private void handleRefresh(Key key, SignedAnswer answer) {
-    boolean requested = leases.hasMiss(key) || state.getEntryBytes(key) > 0 || feed.isHot(key);
-    handleFill(key, CacheMessage.NO_LEASE, answer);
-    if (!requested && refresher.drawLastRefresh()) {
-      state.markUnread(key);
+  private void handleRefresh(Refresh refresh, SignedAnswer answer) {
+    Key key = refresh.key();
+    boolean hasReader = leases.hasMiss(key) || state.getEntryBytes(key) > 0 || feed.isHot(key);
+    handleFill(key, CacheMessage.NO_LEASE, answer, /* requested= */ true);
+    if (!hasReader) {
+      state.recordUnreadRefresh(refresh);
     }
   }
 

@@ -205,26 +205,30 @@ final class CacheState implements FeedSource {
   }
 
   /**
-   * Returns whether {@code key} has an entry of at most {@code maxBytes} that is likely to be read.
+   * Returns the refresh of {@code key}, or null unless it has an entry of at most {@code maxBytes}
+   * that is likely to be read.
    */
-  boolean hasReaders(Key key, int maxBytes) {
+  @Nullable Refresh createRefresh(Key key, int maxBytes) {
     long address = entries.findEntry(key);
     return address != EntryStore.NO_ENTRY
-        && entries.getEntryBytes(address) <= maxBytes
-        && entries.hasReaders(address);
+            && entries.getEntryBytes(address) <= maxBytes
+            && entries.hasReaders(address)
+        ? new Refresh(key, entries.getReadCount(address), entries.getUnreadRefreshCount(address))
+        : null;
   }
 
-  /** Returns the recent reads of the key's entry, or 0 if it has none. */
-  int getReadCount(Key key) {
-    long address = entries.findEntry(key);
-    return address == EntryStore.NO_ENTRY ? 0 : entries.getReadCount(address);
-  }
-
-  /** Makes the key's entry, which no reader has asked for, a spare one. */
-  void markUnread(Key key) {
-    long address = entries.findEntry(key);
+  /**
+   * Records that no reader has asked for the entry that {@code refresh} has stored. Once such
+   * refreshes have cost as much as a miss, the entry is a spare one, which is not refreshed.
+   */
+  void recordUnreadRefresh(Refresh refresh) {
+    long address = entries.findEntry(refresh.key());
     if (address != EntryStore.NO_ENTRY) {
-      entries.markUnread(address);
+      int count = Math.min(refresh.unreadCount() + 1, Refresh.REFRESHES_PER_MISS);
+      entries.setUnreadRefreshCount(address, count);
+      if (count == Refresh.REFRESHES_PER_MISS) {
+        entries.markUnread(address);
+      }
     }
   }
 

@@ -47,7 +47,7 @@ final class RowRefresher {
   private final CacheState state;
   private final PrimaryLocator locator;
   private final FeedService feed;
-  private final BiConsumer<Key, SignedAnswer> fillHandler;
+  private final BiConsumer<Refresh, SignedAnswer> fillHandler;
   private final RefreshSources sources;
   private final PeerCaller caller;
   private final OneWayLinks copies;
@@ -68,7 +68,7 @@ final class RowRefresher {
       CacheState state,
       PrimaryLocator locator,
       FeedService feed,
-      BiConsumer<Key, SignedAnswer> fillHandler) {
+      BiConsumer<Refresh, SignedAnswer> fillHandler) {
     this.context = context;
     this.state = state;
     this.locator = locator;
@@ -96,8 +96,11 @@ final class RowRefresher {
     Key key = record.key();
     if (ownedSlots.contains(key.getSlot()) || feed.isReported(key.getSlot())) {
       deferred.recordWrite(key);
-      if (state.hasReaders(key, MAX_ENTRY_BYTES) || feed.isHot(key)) {
-        enqueueRefresh(new Refresh(key, state.getReadCount(key)));
+      Refresh refresh = state.createRefresh(key, MAX_ENTRY_BYTES);
+      if (refresh != null) {
+        enqueueRefresh(refresh);
+      } else if (feed.isHot(key)) {
+        enqueueRefresh(new Refresh(key, /* readCount= */ 0, /* unreadCount= */ 0));
       }
     }
   }
@@ -105,11 +108,6 @@ final class RowRefresher {
   /** Records that the node has stored a new entry for {@code key}. */
   void recordFill(Key key) {
     deferred.recordFill(key);
-  }
-
-  /** Returns whether the refresh of a row that has had no reader since is its last. */
-  boolean drawLastRefresh() {
-    return context.getRandom().nextInt(Refresh.REFRESHES_PER_MISS) == 0;
   }
 
   void close() {
@@ -255,7 +253,7 @@ final class RowRefresher {
         SignedAnswer answer = reply.answers().get(index);
         if (answer != null) {
           position = Math.max(position, answer.answer().validThrough());
-          fillHandler.accept(batch.get(index).key(), answer);
+          fillHandler.accept(batch.get(index), answer);
           fillOtherCopies(batch.get(index).key(), answer);
         }
       }

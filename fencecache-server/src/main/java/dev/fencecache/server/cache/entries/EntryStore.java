@@ -170,6 +170,16 @@ public final class EntryStore {
     return records.getFrequency(address);
   }
 
+  /** Returns how often the key has been refreshed since its last read. */
+  public int getUnreadRefreshCount(long address) {
+    return records.getFrequency(address) > 0 ? 0 : records.getRefreshCount(address);
+  }
+
+  /** Sets the result of {@link #getUnreadRefreshCount} for a new entry. */
+  public void setUnreadRefreshCount(long address, int count) {
+    records.setRefreshCount(address, count);
+  }
+
   /** Makes a new entry a spare one. In a full store it remains an ordinary one. */
   public void markUnread(long address) {
     if (!isFull() && records.getKind(address) == Records.ENTRY) {

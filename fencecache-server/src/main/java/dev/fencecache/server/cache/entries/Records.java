@@ -9,7 +9,8 @@ import dev.fencecache.core.message.BorrowedHit;
  *
  * <pre>
  * header: size (4) | kind (1) | frequency (1) | slot (2)
- * entry:  header | tag (4) | key length (2) | version, validFrom, validThrough (8 each) | key | value
+ * entry:  header | tag (4) | key length (2) | version, validFrom, validThrough (8 each)
+ *         | refresh count (1) | key | value
  * table:  header | cells (8 each)
  * </pre>
  */
@@ -33,7 +34,8 @@ record Records(StoreMemory memory) {
   private static final int VERSION_OFFSET = 14;
   private static final int VALID_FROM_OFFSET = 22;
   private static final int VALID_THROUGH_OFFSET = 30;
-  private static final int KEY_OFFSET = 38;
+  private static final int REFRESH_COUNT_OFFSET = 38;
+  private static final int KEY_OFFSET = 39;
 
   static int computeEntryBytes(Key key, Answer answer) {
     byte[] value = answer.value();
@@ -57,6 +59,7 @@ record Records(StoreMemory memory) {
     memory.setLong(address + VERSION_OFFSET, answer.version());
     memory.setLong(address + VALID_FROM_OFFSET, answer.validFrom());
     memory.setLong(address + VALID_THROUGH_OFFSET, answer.validThrough());
+    setRefreshCount(address, 0);
     memory.setBytes(address + KEY_OFFSET, keyBytes);
     if (value != null) {
       long valueAddress = address + KEY_OFFSET + keyBytes.length;
@@ -105,6 +108,14 @@ record Records(StoreMemory memory) {
 
   void setFrequency(long address, int frequency) {
     memory.setByte(address + FREQUENCY_OFFSET, (byte) frequency);
+  }
+
+  int getRefreshCount(long address) {
+    return memory.getByte(address + REFRESH_COUNT_OFFSET);
+  }
+
+  void setRefreshCount(long address, int count) {
+    memory.setByte(address + REFRESH_COUNT_OFFSET, (byte) count);
   }
 
   int getSlot(long address) {
