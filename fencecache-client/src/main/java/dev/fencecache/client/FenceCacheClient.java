@@ -63,6 +63,7 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
   private final @Nullable NettyRuntime ownedRuntime;
   private final Consumer<Session> historyChangeListener;
   private volatile @Nullable Supplier<Session> sessionSelector;
+  private volatile @Nullable Thread warmUpThread;
 
   private FenceCacheClient(
       ClientEngine engine,
@@ -154,6 +155,10 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
   /** Fails the calls in progress and closes the connections. Idempotent. */
   @Override
   public void close() {
+    Thread warmUp = warmUpThread;
+    if (warmUp != null) {
+      warmUp.interrupt();
+    }
     engine.close();
     if (ownedRuntime != null) {
       ownedRuntime.close();
@@ -261,7 +266,8 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
     /**
      * Sets how long {@link #build} may prepare the connected client for full traffic, by opening
      * its connections and reading the keys that other clients read most. It uses all of this time
-     * only in a cluster that is serving reads, and never fails for it. The default is 3 s, or none
+     * only in a cluster that is serving reads, and never fails for it. A slow JVM continues in the
+     * background for up to 10 s, until the application starts to read. The default is 3 s, or none
      * with a {@link #connectTimeout} of zero. A short-lived program should pass {@link
      * Duration#ZERO}.
      */
@@ -387,7 +393,9 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
             Objects.requireNonNullElse(
                 warmUpTimeout, connectTimeout.isZero() ? Duration.ZERO : DEFAULT_WARM_UP_TIMEOUT);
         if (!warmUp.isZero()) {
-          new ClientWarmUp(client, warmUp).run();
+          Thread thread = new ClientWarmUp(client, warmUp).start();
+          client.warmUpThread = thread;
+          TimeUnit.NANOSECONDS.timedJoin(thread, warmUp.toNanos());
         }
       } catch (InterruptedException e) {
         // The client goes on connecting, as it does without a connect timeout.

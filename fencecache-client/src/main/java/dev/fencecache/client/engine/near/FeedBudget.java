@@ -50,10 +50,7 @@ final class FeedBudget {
 
   /** Counts failed reads too, or an overloaded client would unsubscribe and double its load. */
   long countReads() {
-    return counters.nearCacheHits.getCount()
-        + counters.cacheHits.getCount()
-        + counters.databaseReads.getCount()
-        + counters.failedReads.getCount();
+    return counters.countReads();
   }
 
   Demand computeDemand() {

@@ -63,4 +63,12 @@ public final class ClientCounters {
       meters.recordRemoteRead(key, isCacheHit, clock.readNanos() - startedAtNanos);
     }
   }
+
+  /** Returns the number of keys whose read has ended, with an answer or an error. */
+  public long countReads() {
+    return nearCacheHits.getCount()
+        + cacheHits.getCount()
+        + databaseReads.getCount()
+        + failedReads.getCount();
+  }
 }
