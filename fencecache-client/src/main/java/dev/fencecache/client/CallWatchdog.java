@@ -13,6 +13,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +39,12 @@ final class CallWatchdog {
           new SynchronousQueue<>(),
           CallWatchdog::createThread);
 
+  private final Queue<Runnable> failures = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger workerCount = new AtomicInteger();
+
   // Captured at most once per check.
   private @Nullable Throwable loopStack;
+  private String loopDescription = "";
 
   CallWatchdog(Thread eventLoopThread) {
     this.eventLoopThread = eventLoopThread;
@@ -79,14 +84,39 @@ final class CallWatchdog {
         for (CallLog log; (log = newLogs.poll()) != null; ) {
           logs.add(log);
         }
-        active = !logs.isEmpty();
+        boolean hasEarlierFailures = !failures.isEmpty();
+        active = !logs.isEmpty() || hasEarlierFailures;
         loopStack = null;
         logs.removeIf(log -> log.endCalls(this::checkCall));
+        startWorkers(hasEarlierFailures);
       }
     } finally {
       running.set(false);
       newLogs.addAll(logs);
       startChecks();
+    }
+  }
+
+  /**
+   * Starts one thread for all overdue calls, because an event loop that lacks CPU time would get
+   * even less beside a thread for each. If failures of the previous check are still queued, their
+   * dependent actions may be blocking, and the number of threads doubles.
+   */
+  private void startWorkers(boolean hasEarlierFailures) {
+    int addedCount = hasEarlierFailures ? Math.max(1, workerCount.get()) : 1;
+    for (int count = 0; count < addedCount && !failures.isEmpty(); count++) {
+      executor.execute(this::deliverFailures);
+    }
+  }
+
+  private void deliverFailures() {
+    workerCount.incrementAndGet();
+    try {
+      for (Runnable failure; (failure = failures.poll()) != null; ) {
+        failure.run();
+      }
+    } finally {
+      workerCount.decrementAndGet();
     }
   }
 
@@ -100,7 +130,7 @@ final class CallWatchdog {
     }
     if (future.overdue) {
       FenceCacheException error = createError(future);
-      executor.execute(() -> future.completeExceptionally(error));
+      failures.add(() -> future.completeExceptionally(error));
       return true;
     }
     future.overdue = System.nanoTime() - future.startedAtNanos > future.timeoutNanos;
@@ -111,13 +141,14 @@ final class CallWatchdog {
     if (loopStack == null) {
       loopStack = new Throwable("stack of thread=" + eventLoopThread.getName());
       loopStack.setStackTrace(eventLoopThread.getStackTrace());
+      loopDescription =
+          "thread=" + eventLoopThread.getName() + " has state=" + eventLoopThread.getState();
     }
     String message =
-        "exceeded timeout_ms=%d: the client's event loop did not end the call; thread=%s has state=%s"
-            .formatted(
-                TimeUnit.NANOSECONDS.toMillis(future.timeoutNanos),
-                eventLoopThread.getName(),
-                eventLoopThread.getState());
+        "exceeded timeout_ms="
+            + TimeUnit.NANOSECONDS.toMillis(future.timeoutNanos)
+            + ": the client's event loop did not end the call; "
+            + loopDescription;
     FenceCacheException error =
         future.requestId == null
             ? new UnavailableException(message)

@@ -162,6 +162,55 @@ class FenceCacheClientTest {
   }
 
   @Test
+  void endsEveryCallAlthoughTheDependentActionOfEachBlocks() {
+    int callCount = 20;
+    var release = new Semaphore(0);
+    try (var runtime = new NettyRuntime("client-1", TransportSettings.createDefault());
+        FenceCacheClient client = builder.timeout(Duration.ofSeconds(1)).runtime(runtime).build()) {
+      runtime.execute(() -> blockThread(release));
+      var failures = new Semaphore(0);
+      var actions = new ArrayList<CompletableFuture<?>>();
+      try {
+        for (int index = 0; index < callCount; index++) {
+          actions.add(
+              client
+                  .getAsync("a")
+                  .whenComplete(
+                      (result, error) -> {
+                        failures.release();
+                        blockThread(release);
+                      }));
+        }
+
+        failures.acquireUninterruptibly(callCount);
+        assertThat(actions).noneMatch(CompletableFuture::isDone);
+      } finally {
+        release.release(callCount + 1);
+      }
+    }
+  }
+
+  @Test
+  void continuesWarmUpAfterBlockedEventLoopFailsFirstProbe() throws InterruptedException {
+    var release = new Semaphore(0);
+    try (var runtime = new NettyRuntime("client-1", TransportSettings.createDefault());
+        FenceCacheClient client =
+            builder.timeout(Duration.ofMillis(300)).runtime(runtime).build()) {
+      runtime.execute(() -> blockThread(release));
+      Thread warmUp = new ClientWarmUp(client, Duration.ofHours(1)).start();
+      try {
+        // The watchdog fails the first probe meanwhile.
+        warmUp.join(1000);
+        assertThat(warmUp.isAlive()).isTrue();
+      } finally {
+        warmUp.interrupt();
+        release.release();
+      }
+      warmUp.join();
+    }
+  }
+
+  @Test
   void completesEveryCallThatRacesWithClose() {
     FenceCacheClient client = builder.timeout(Duration.ofHours(1)).build();
     var closing = CompletableFuture.runAsync(client::close);
