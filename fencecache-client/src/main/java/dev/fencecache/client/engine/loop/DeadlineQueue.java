@@ -25,6 +25,11 @@ public final class DeadlineQueue {
     private @Nullable Entry newer;
     private @Nullable Entry older;
 
+    /** Returns the pending deadline, or else the last one. */
+    public final long getDueAtNanos() {
+      return dueAtNanos;
+    }
+
     protected abstract void onDeadline();
   }
 

@@ -69,8 +69,11 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
     resume();
   }
 
-  /** Answers an operation that its queue has no capacity for, if possible. Thread-safe. */
-  protected boolean tryAnswerLocally() {
+  /**
+   * Answers without a request, if possible, because the client is overloaded. Thread-safe unless
+   * the operation has {@code started}.
+   */
+  protected boolean tryAnswerLocally(boolean started) {
     return false;
   }
 
@@ -86,11 +89,12 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
   final void start(long nowNanos) {
     onStart();
     scheduler.deadlines.schedule(this, getDeadlineNanos());
-    if (nowNanos - getDeadlineNanos() < 0) {
-      resume();
-    } else {
+    if (nowNanos - getDeadlineNanos() >= 0) {
       waitReason =
           "the call waited behind earlier commands, or the client's event loop was blocked or paused";
+    } else if (nowNanos - startedAtNanos <= OperationScheduler.MAX_BACKLOG_NANOS
+        || !tryAnswerLocally(/* started= */ true)) {
+      resume();
     }
   }
 

@@ -22,12 +22,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OperationScheduler {
   private static final int CHUNK_SIZE = 256;
+  private static final long SLOW_START_NANOS = Duration.ofMillis(10).toNanos();
   private static final int MIN_CALLS_PER_POLL = 4;
   private static final int MIN_POLLS_PER_TIMEOUT = 4;
   private static final int MAX_QUIET_POLL_COUNT = 3;
   private static final int MIN_PIPELINED_COUNT = 32;
   private static final int REPLIES_PER_QUEUE_CHECK = 8;
-  private static final long MAX_BACKLOG_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** After this long in the queue, an answer from the near cache is preferred to a newer one. */
+  static final long MAX_BACKLOG_NANOS = Duration.ofMillis(250).toNanos();
 
   public final SubmissionQueue queue;
   final NodeContext context;
@@ -48,6 +51,7 @@ public final class OperationScheduler {
   private @Nullable Map<Key, Operation> chunkReads;
   private int unfinishedCount;
   private boolean chunkScheduled;
+  private boolean hasFinishedSinceChunk;
   private @Nullable OpenLoopDetector detector;
   private long pollIntervalNanos;
   private boolean pollScheduled;
@@ -111,6 +115,7 @@ public final class OperationScheduler {
 
   void recordFinish(Operation operation) {
     unfinishedCount--;
+    hasFinishedSinceChunk = true;
     queue.releaseWeight(operation.getWeight());
   }
 
@@ -189,6 +194,18 @@ public final class OperationScheduler {
   }
 
   /**
+   * Returns whether this loop is slow and replies keep arriving for many operations. More requests
+   * would then only lengthen a queue in the sockets, which no limit sees, until all time out. If
+   * the network is slow instead, the next iteration has no reply.
+   */
+  private boolean hasUnreadReplies(long nowNanos) {
+    return hasFinishedSinceChunk
+        && unfinishedCount - backlog.size() >= CHUNK_SIZE
+        && !backlog.isEmpty()
+        && nowNanos - backlog.element().startedAtNanos > SLOW_START_NANOS;
+  }
+
+  /**
    * Starts some operations and lets the loop handle replies before it starts more. A saturated loop
    * that started them all would take so long per round trip that none finished in time.
    */
@@ -198,11 +215,15 @@ public final class OperationScheduler {
         backlog.size() > 1 ? new HashMap<>(2 * Math.min(CHUNK_SIZE, backlog.size())) : null;
     long startNanos = deadlines.clock.readNanos();
     try {
-      for (int count = 0; count < CHUNK_SIZE && !backlog.isEmpty(); count++) {
-        backlog.remove().start(startNanos);
+      int maxCount = hasUnreadReplies(startNanos) ? 0 : CHUNK_SIZE;
+      for (int count = 0; count < maxCount && !backlog.isEmpty(); ) {
+        Operation operation = backlog.remove();
+        count += startNanos - operation.getDeadlineNanos() < 0 ? 1 : 0;
+        operation.start(startNanos);
       }
     } finally {
       chunkReads = null;
+      hasFinishedSinceChunk = false;
       Operation oldest = backlog.peek();
       if (oldest != null) {
         context.schedule(0, this::startChunk);

@@ -61,7 +61,7 @@ public final class SubmissionQueue {
     for (Operation operation : batch) {
       if (refusal.equals(CLOSED_MESSAGE)) {
         operation.deliverFailure(new UnavailableException(refusal));
-      } else if (!operation.tryAnswerLocally()) {
+      } else if (!operation.tryAnswerLocally(/* started= */ false)) {
         refusalCounter.increment();
         operation.deliverFailure(new OverloadedException(refusal, RETRY_DELAY));
       }

@@ -397,8 +397,8 @@ final class ReadOperation extends RoutedOperation {
   }
 
   @Override
-  protected boolean tryAnswerLocally() {
-    return !requirement.primaryOnly() && tryDeliverNearAnswer(/* started= */ false);
+  protected boolean tryAnswerLocally(boolean started) {
+    return !requirement.primaryOnly() && tryDeliverNearAnswer(started);
   }
 
   private boolean tryFallBackOnNearCache() {

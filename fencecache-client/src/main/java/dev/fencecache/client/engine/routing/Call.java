@@ -16,6 +16,7 @@ public abstract class Call extends DeadlineQueue.Entry {
   public long callId;
   public long sentAtNanos;
   boolean slow;
+  boolean postponed;
   boolean awaited;
   public boolean large;
 

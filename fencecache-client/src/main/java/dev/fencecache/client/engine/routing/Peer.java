@@ -27,6 +27,9 @@ public final class Peer implements ConnectionHandler {
 
   private static final long SEND_NANOS_PER_BYTE = 8000;
 
+  /** A deadline that this much later has not been handled shows a stall of the event loop. */
+  private static final long MAX_TIMER_DELAY_NANOS = Duration.ofMillis(10).toNanos();
+
   private static final long DEFERRAL_NANOS = Duration.ofMillis(40).toNanos();
   private static final int MAX_CALL_COUNT = 131_072;
 
@@ -276,6 +279,9 @@ public final class Peer implements ConnectionHandler {
   void handleDeadline(Call call) {
     long nowNanos = clock.readNanos();
     long elapsedNanos = nowNanos - call.sentAtNanos;
+    if (elapsedNanos < CALL_TIMEOUT_NANOS && tryPostponeDeadline(call, nowNanos)) {
+      return;
+    }
     if (elapsedNanos < CALL_TIMEOUT_NANOS + sendNanos || !call.slow) {
       call.slow = true;
       if (!hasRepliedSince(call.sentAtNanos)) {
@@ -299,6 +305,26 @@ public final class Peer implements ConnectionHandler {
       link.reconnect();
     }
     call.onLoss("node=" + member.id() + " did not reply");
+  }
+
+  /**
+   * A stalled event loop has sent the request late or not read the reply, and a hedge would only
+   * add to its work. A peer that stays silent gets one more hedge delay.
+   */
+  private boolean tryPostponeDeadline(Call call, long nowNanos) {
+    long delayNanos = hedgeDelay.getDelayNanos();
+    if (!isLoopStalled(call, nowNanos)
+        || (call.postponed && !hasRepliedSince(call.getDueAtNanos() - delayNanos))) {
+      return false;
+    }
+    call.postponed = true;
+    call.measured = false;
+    deadlines.schedule(call, nowNanos + delayNanos);
+    return true;
+  }
+
+  private static boolean isLoopStalled(Call call, long nowNanos) {
+    return nowNanos - call.getDueAtNanos() > MAX_TIMER_DELAY_NANOS;
   }
 
   @Override
@@ -336,7 +362,7 @@ public final class Peer implements ConnectionHandler {
       return;
     }
     unregisterCall(call);
-    if (call.measured) {
+    if (call.measured && !isLoopStalled(call, nowNanos)) {
       recordLatency(call.large, nowNanos - call.sentAtNanos, nowNanos);
     }
     if (message instanceof ControlMessage.Failure failure) {

@@ -12,6 +12,7 @@ import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.simulatedruntime.SimulatedNetwork;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +37,7 @@ class OperationSchedulerTest {
   private final SessionState session = new SessionState(prober.getWindow(), 1);
   private final Set<Long> startTimes = new HashSet<>();
   private boolean callerMayWait = true;
+  private boolean finishesAtStart = true;
   private long timeoutNanos;
   private int waitingCount;
   private long maxWaitNanos;
@@ -143,6 +145,33 @@ class OperationSchedulerTest {
     assertThat(isRefusedBehindBacklog(Duration.ofMillis(ageMillis))).isEqualTo(expectedRefusal);
   }
 
+  @Test
+  void startsNoMoreDelayedCallsInAnIterationThatHandledAReply() {
+    callerMayWait = false;
+    finishesAtStart = false;
+    long startedAtNanos = context.getClock().readNanos() - Duration.ofMillis(20).toNanos();
+    List<RecordedCall> calls =
+        Stream.generate(() -> new RecordedCall(startedAtNanos)).limit(1000).toList();
+    waitingCount = calls.size();
+    var waitingCounts = new ArrayList<Integer>();
+    scheduler.queue.submit(calls);
+    context.execute(() -> finishOnePerIteration(calls.subList(0, 10), waitingCounts));
+
+    network.runFor(MAX_DELAY);
+
+    assertThat(waitingCounts).hasSize(10).allMatch(count -> count >= 1000 - 2 * 256);
+    assertThat(waitingCount).isZero();
+  }
+
+  private void finishOnePerIteration(List<RecordedCall> calls, List<Integer> waitingCounts) {
+    if (!calls.isEmpty()) {
+      waitingCounts.add(waitingCount);
+      calls.get(0).tryFinish();
+      context.schedule(
+          0, () -> finishOnePerIteration(calls.subList(1, calls.size()), waitingCounts));
+    }
+  }
+
   /** Submits a call while more than a chunk of calls with {@code age} is waiting. */
   private boolean isRefusedBehindBacklog(Duration age) {
     callerMayWait = false;
@@ -186,7 +215,9 @@ class OperationSchedulerTest {
       waitingCount--;
       startTimes.add(clock.readNanos());
       maxWaitNanos = Math.max(maxWaitNanos, clock.readNanos() - startedAtNanos);
-      tryFinish();
+      if (finishesAtStart) {
+        tryFinish();
+      }
     }
 
     @Override
