@@ -11,6 +11,10 @@ UPDATE fencecache.history
 DROP INDEX fencecache.outbox_keys;
 CREATE INDEX outbox_keys ON fencecache.outbox (key, is_view, write_number, write_id);
 
+-- Entries differ in their write_id, so deduplication would only scan each full page in vain.
+ALTER INDEX fencecache.outbox_keys SET (deduplicate_items = off);
+ALTER INDEX fencecache.outbox_order SET (deduplicate_items = off);
+
 -- The sizes of outbox and listing_change as of checkpoint_at. See trim_table.
 ALTER TABLE fencecache.history ADD outbox_bytes bigint, ADD listing_change_bytes bigint;
 UPDATE fencecache.history
