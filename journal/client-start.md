@@ -36,6 +36,8 @@ The runner now gives a restarted client the default warm-up, and so excludes it 
 
 ## Left
 
+The warm-up [ended early in the slowest JVMs](cold-clients.md), and now continues in the background.
+
 A client with `connectTimeout(ZERO)`, such as a gateway, has no warm-up by default. Commits are not warmed up. The hot set ends 8 s after the cluster's last subscriber, so a deploy that stops every process for longer finds no hot keys. A deploy with 80 nodes was not part of these runs.
 
 ## All clients at once

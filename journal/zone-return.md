@@ -72,6 +72,27 @@ Each run lost the zone twice for 5 s, and scored the first 17 s of each return, 
 
 The middle row saves about 2 s of CPU and shows **no gain in the share on time**. Its first run followed the one that timed out, and its standbys took a fifth more CPU. The thresholds remove about a quarter of the late reads. They hardly change the total, because profiling code runs for longer. Why reads gain was not established: a plausible cause is that a node's compiler no longer competes with its own event loop, which has the same scheduling group.
 
+## Compiler options by total CPU time
+
+One node of each role per zone, at 8,000 to 11,000 keys/s per zone, on a busy machine. The first 10 s are from one restart each, beside six with the present options. The later figures compare the three zones' nodes in one run, from about 55 to 100 s after their start.
+
+| Option | CPU in the first 10 s, s: cache node, origin, relay | Event loop later on | Kept |
+|---|---|---|---|
+| Present options | 5.1 to 5.8, 4.4 to 5.6, 2.9 to 3.4 | | Yes |
+| C1 only | 4.0, 3.4, 2.1 | Relay +25%, which uses up the gain in four minutes | No |
+| Less inlining in both compilers | 5.0, 4.4, 3.4 | Cache node +9% | No |
+| No uncommon traps (`PerMethodTrapLimit=0`) | Cache node 5.2 | Cache node +12%. Deoptimizations at a zone's return fell from about 50 per node to 9. | No |
+| The cache nodes' C2 thresholds, with either of the last two | Origin 4.7, relay 2.6 | Origin +10%, relay +40%; the same total after 100 s | No |
+| C2 thresholds eight times the default | 5.2, 3.9, 2.9 | Not measured | No |
+| Tier 2 while C2 has a queue | 5.6, 5.3, 3.0 | Not measured | No |
+| Replaying the training's profiles | 5.7, 5.1, 3.2 | Not measured | No |
+| Huge pages for the heap and the code | | Cache node: none | No |
+| G1 instead of ZGC | | Origin and relay: under 5%, with pauses of up to 22 ms | No |
+
+Each option that saves compilation costs as much in slower code within minutes. An origin loads about 600 classes from jars, in 0.3 s, and links 735 lambdas, in 0.4 s. A cache file of its own could save the former, which is under 1% of a zone's return, and was not built.
+
+[Returning clients](cold-clients.md) have their own entry.
+
 ## What stands in the way
 
 - **The first 10 s are bound by CPU.** Two thirds of the extra work is in clients and PostgreSQL, whose JVM options and recovery are the application's and the operator's. On separate machines none of it competes with the surviving zones.
