@@ -51,6 +51,19 @@ class CleanupChunkIT extends ListingFixture {
         .isEqualTo(3);
   }
 
+  @Test
+  void takesManyBatchesThatPrecedeCommitOfLargeTransactionWithLowerId() throws SQLException {
+    Connection load = beginTransaction("INSERT INTO review (id) SELECT generate_series(4, 103)");
+    appendBatches(10);
+    load.commit();
+    runSql(ROUND);
+    storeCheckpoint();
+
+    assertThat(truncateChunk(50)).isTrue();
+
+    assertThat(queryLong(connection, OUTBOX_COUNT)).isEqualTo(100);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 7})
   void keepsVersionsAfterEachChunkWhenLowerIdsCommitInLaterBatches(int chunkSize)

@@ -55,6 +55,7 @@ DECLARE
   to_batch fencecache.batch;
   row_ids tid[];
   last_write text[];
+  end_position bigint;
   lock_row_count integer;
 BEGIN
   PERFORM fencecache.lock_summaries();
@@ -72,16 +73,19 @@ BEGIN
     has_more := false;
     RETURN;
   END IF;
-  FOR attempt IN 1 .. 2 LOOP
+  LOOP
     row_ids := ARRAY(SELECT row_id FROM fencecache.list_writes(
       coalesce(from_batch.snapshot, '1:1:'), to_batch.snapshot,
       progress.last_write[1]::xid8, progress.last_write[2]::bigint, chunk_size));
     last_write := (SELECT ARRAY[transaction_id::text, write_id::text] FROM fencecache.outbox WHERE ctid = row_ids[chunk_size]);
-    EXIT WHEN attempt = 2 OR cardinality(row_ids) < chunk_size OR progress.to_position IS NOT NULL;
-    -- End at the last batch whose transactions all precede that of last_write, or else at the first batch.
-    SELECT * INTO STRICT to_batch FROM fencecache.batch WHERE position = (
-      SELECT coalesce(max(position) FILTER (WHERE pg_snapshot_xmax(snapshot) <= last_write[1]::xid8), min(position))
-        FROM fencecache.batch WHERE position > progress.from_position AND position <= to_batch.position);
+    EXIT WHEN cardinality(row_ids) < chunk_size OR progress.to_position IS NOT NULL;
+    -- The batches before the start of last_write's transaction fit, and those before its commit may.
+    -- Only the first batch is split.
+    SELECT coalesce(max(position) FILTER (WHERE pg_snapshot_xmax(snapshot) <= last_write[1]::xid8),
+                    max(position) FILTER (WHERE NOT pg_visible_in_snapshot(last_write[1]::xid8, snapshot)), min(position))
+      INTO end_position FROM fencecache.batch WHERE position > progress.from_position AND position < to_batch.position;
+    EXIT WHEN end_position IS NULL;
+    SELECT * INTO STRICT to_batch FROM fencecache.batch WHERE position = end_position;
   END LOOP;
   PERFORM fencecache.summarize_rows(row_ids, cardinality(row_ids) < chunk_size);
   IF cardinality(row_ids) = chunk_size THEN
