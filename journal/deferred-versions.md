@@ -50,3 +50,5 @@ We assumed that every write has an outbox row. The first test repeated its commi
 So do workloads in which the formula's terms can change or the copy can lack a write: a fault of the primary, commits through the cache, a catalog, or a run long enough for a deleted row's summary to be collected. A changed offset or history, or a write without a copy, fails the run.
 
 The copy takes about 70 bytes a row in the primary's buffers, an estimated 460 MB in a full run at scale 1. It writes no WAL.
+
+The query after the run is not free. With 6.4 million synthetic rows, as at scale 1, it took 9 s for one of 25 load machines and 60 s for all receipts, on a busy machine.
