@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** While every replica lags, refreshes wait for one instead of loading the primary. */
+/** While every replica lags and the primary is busy, refreshes wait for a replica. */
 class DeferredRefreshTest {
   private static final int LAG_MILLIS = 8000;
   private static final ClusterPlan BASE_PLAN =
@@ -35,7 +35,7 @@ class DeferredRefreshTest {
 
   @Test
   void readsRowsFromLaggingReplicaOnceItHasThem() {
-    scenario.faults.delayReplicas(LAG_MILLIS);
+    startLag(LAG_MILLIS);
     long primaryReadCount = getPrimaryReadCount();
 
     writeRows(KEYS);
@@ -47,7 +47,7 @@ class DeferredRefreshTest {
 
   @Test
   void servesOtherRowsWhileTheOldestIsWrittenAgain() {
-    scenario.faults.delayReplicas(LAG_MILLIS);
+    startLag(LAG_MILLIS);
     scenario.commitWithoutClient(KEY, "first");
     scenario.runMillis(500);
     writeRows(KEYS.subList(0, 100));
@@ -66,7 +66,7 @@ class DeferredRefreshTest {
 
   @Test
   void usesPrimaryOnceOverAQuarterOfDeferredRowsAreMissed() {
-    scenario.faults.delayReplicas(60_000);
+    startLag(60_000);
     writeRows(KEYS.subList(0, 100));
     assertThat(readRows(KEYS.subList(0, 25))).isEqualTo(25);
     writeRows(KEYS.subList(100, 200));
@@ -81,7 +81,7 @@ class DeferredRefreshTest {
   void countsMissesSeparatelyForEachReadCount() {
     List<Key> popularKeys = KEYS.subList(0, 20);
     readRows(popularKeys);
-    scenario.faults.delayReplicas(60_000);
+    startLag(60_000);
     writeRows(KEYS.subList(0, 1000));
     readRows(popularKeys);
     readRows(popularKeys);
@@ -96,7 +96,7 @@ class DeferredRefreshTest {
 
   @Test
   void defersRowsThatThePrimaryDoesNotServe() {
-    scenario.faults.delayReplicas(LAG_MILLIS);
+    startLag(LAG_MILLIS);
     writeRows(KEYS.subList(0, 10));
     readRows(KEYS.subList(0, 10));
     scenario
@@ -116,13 +116,13 @@ class DeferredRefreshTest {
 
   @Test
   void defersAgainInTheNextLag() {
-    Runnable endLag = scenario.faults.delayReplicas(60_000);
+    Runnable endLag = startLag(60_000);
     writeRows(KEYS.subList(0, 100));
     readRows(KEYS.subList(0, 100));
     endLag.run();
     scenario.runMillis(6000);
     writeRows(KEYS.subList(100, 200));
-    scenario.faults.delayReplicas(60_000);
+    startLag(60_000);
     long primaryReadCount = getPrimaryReadCount();
 
     writeRows(KEYS.subList(200, 300));
@@ -132,7 +132,7 @@ class DeferredRefreshTest {
 
   @Test
   void spreadsBacklogOverTimeWhenLagEnds() {
-    Runnable endLag = scenario.faults.delayReplicas(60_000);
+    Runnable endLag = startLag(60_000);
     writeRows(KEYS);
 
     endLag.run();
@@ -145,7 +145,7 @@ class DeferredRefreshTest {
 
   @Test
   void usesPrimaryWhileNoReplicaAnswers() {
-    scenario.faults.delayReplicas(60_000);
+    startLag(60_000);
     writeRows(KEYS.subList(0, 100));
 
     scenario.cluster.getNodeIds(Role.REPLICA).forEach(scenario.cluster::killProcess);
@@ -163,13 +163,43 @@ class DeferredRefreshTest {
     withFeed.commitWithoutClient(KEY, "old");
     withFeed.generateReads(3000, 5, () -> KEY);
     withFeed.faults.delayReplicas(LAG_MILLIS);
+    delayRefreshAtPrimary(withFeed);
+    long refreshCount = withFeed.getCount("cache refreshes_total outcome read");
 
     withFeed.commitWithoutClient(KEY, "new");
     withFeed.runMillis(500);
 
     assertThat(withFeed.getCount("cache refreshes_total outcome read"))
         .as("refreshes of the hot row")
-        .isEqualTo(1);
+        .isEqualTo(refreshCount + 1);
+  }
+
+  @Test
+  void usesPrimaryAgainOnceItKeepsUp() {
+    startLag(60_000);
+    scenario.runMillis(5000);
+
+    writeRows(KEYS.subList(0, 100));
+
+    assertThat(readRows(KEYS.subList(0, 100))).as("misses beside an idle primary").isZero();
+  }
+
+  /** Returns the action that ends the lag. */
+  private Runnable startLag(long lagMillis) {
+    Runnable endLag = scenario.faults.delayReplicas(lagMillis);
+    delayRefreshAtPrimary(scenario);
+    return endLag;
+  }
+
+  /** Makes the cache node regard the primary as busy. The replicas must lag. */
+  private static void delayRefreshAtPrimary(Scenario target) {
+    Key key = Key.of("delayed");
+    target.generateReads(1, 1, () -> key);
+    Runnable endDelay =
+        target.faults.delayProcesses(target.cluster.getNodeIds(Role.PRIMARY_GROUP), 60);
+    target.commitWithoutClient(key, "value");
+    target.runMillis(700);
+    endDelay.run();
   }
 
   private long getPrimaryReadCount() {

@@ -38,12 +38,6 @@ class RefreshTest {
   void servesEachNewValueWithoutAMiss(boolean replicasLag) {
     if (replicasLag) {
       scenario.faults.delayReplicas(8000);
-      // The node defers this row until it has been missed after no hit, and after one.
-      for (int index = 0; index < 2; index++) {
-        writeRow("deferred" + index);
-        assertThat(scenario.readValue(scenario.reader)).isEqualTo("deferred" + index);
-        scenario.readValue(scenario.reader);
-      }
     }
 
     for (int index = 0; index < 5; index++) {

@@ -33,6 +33,7 @@ final class RefreshSources {
   // The positions of the replicas whose latest call has succeeded or was refused temporarily.
   private final Map<Member, Long> positions = new LinkedHashMap<>();
   private List<List<Member>> replicaTiers = List.of(List.of());
+  private @Nullable Backoff primaryBackoff;
 
   /** A replica that has reached at least {@code position}. */
   record ReplicaPosition(Member replica, long position) {}
@@ -78,6 +79,15 @@ final class RefreshSources {
     }
   }
 
+  /** Records that the primary has failed a refresh, or could not keep up with them. */
+  void recordBusyPrimary() {
+    primaryBackoff = new Backoff(context.getClock().readNanos(), MAX_BACKOFF_NANOS);
+  }
+
+  boolean isPrimaryBusy() {
+    return isActive(primaryBackoff);
+  }
+
   boolean hasAnsweringReplica() {
     return !positions.isEmpty();
   }
@@ -93,7 +103,8 @@ final class RefreshSources {
   /** Returns the origin for a call, or null if the preferred ones all have a call in progress. */
   @Nullable Member acquireOrigin() {
     for (List<Member> tier : replicaTiers) {
-      List<Member> usable = tier.stream().filter(replica -> !isInBackoff(replica)).toList();
+      List<Member> usable =
+          tier.stream().filter(replica -> !isActive(backoffs.get(replica))).toList();
       if (!usable.isEmpty()) {
         return acquireIdleOrigin(usable);
       }
@@ -125,8 +136,7 @@ final class RefreshSources {
     return origin;
   }
 
-  private boolean isInBackoff(Member origin) {
-    Backoff backoff = backoffs.get(origin);
+  private boolean isActive(@Nullable Backoff backoff) {
     return backoff != null
         && context.getClock().readNanos() - backoff.startNanos() < backoff.durationNanos();
   }

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * Reads the new values of written rows before a reader misses them, because SQL writers send none.
  * It covers the slots that this node owns, or reports to the feed while their owner is out. A row
  * in such a batch costs the database a small part of what a miss does. Only rows with readers are
- * read, with spare capacity, and each result is an ordinary fill. While every replica lags, most
- * rows become {@link DeferredRefreshes}. Confined to the event loop.
+ * read, with spare capacity, and each result is an ordinary fill. While every replica lags and the
+ * primary is busy, most rows become {@link DeferredRefreshes}. Confined to the event loop.
  */
 final class RowRefresher {
   // Shorter than a tick of the feed, so that a hot key's value follows its fence in time.
@@ -145,13 +145,13 @@ final class RowRefresher {
   }
 
   private void sendBatch(Member origin) {
-    boolean isPrimary = !sources.isReplica(origin);
+    boolean isBusyPrimary = !sources.isReplica(origin) && sources.isPrimaryBusy();
     var batch = new ArrayList<Refresh>();
     while (!pending.isEmpty() && batch.size() < MAX_BATCH_KEY_COUNT) {
       Refresh refresh = pending.pollFirstEntry().getValue();
       // A reader or the writer's client can have supplied the value.
       if (state.getEntryBytes(refresh.key()) == 0
-          && !(isPrimary && deferred.isDeferralCheaper(refresh) && tryDefer(refresh))) {
+          && !(isBusyPrimary && deferred.isDeferralCheaper(refresh) && tryDefer(refresh))) {
         batch.add(refresh);
       }
     }
@@ -159,7 +159,8 @@ final class RowRefresher {
       sources.releaseOrigin(origin, /* failed= */ false);
       return;
     }
-    sentAtNanos = context.getClock().readNanos();
+    long startNanos = context.getClock().readNanos();
+    sentAtNanos = startNanos;
     readRows(
         origin,
         batch,
@@ -169,6 +170,8 @@ final class RowRefresher {
               sources.releaseOrigin(origin, /* failed= */ false);
               if (sources.isReplica(origin)) {
                 deferred.resetCounts();
+              } else if (context.getClock().readNanos() - startNanos > MIN_INTERVAL_NANOS) {
+                sources.recordBusyPrimary();
               }
               storeAnswers(origin, batch, reply);
               sendBacklog();
@@ -277,6 +280,7 @@ final class RowRefresher {
     sources.recordError(origin, error);
     if (origin.equals(locator.getPrimary())) {
       locator.reportError(error);
+      sources.recordBusyPrimary();
       batch.forEach(this::deferOrDrop);
       sendBacklog();
     } else {
