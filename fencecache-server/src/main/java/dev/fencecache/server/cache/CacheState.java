@@ -212,7 +212,7 @@ final class CacheState implements FeedSource {
     long address = entries.findEntry(key);
     return address != EntryStore.NO_ENTRY
             && entries.getEntryBytes(address) <= maxBytes
-            && entries.getReadCount(address) >= 2
+            && entries.hasReaders(address)
         ? new Refresh(key, entries.getReadCount(address), entries.getUnreadRefreshCount(address))
         : null;
   }
