@@ -70,17 +70,19 @@ class OperationSchedulerTest {
             throw new AssertionError("a cancelled entry has expired");
           }
         };
-    long expectedTaskCount = countTasksOfCalls(() -> {});
+    // A recorded call leaves its deadline scheduled, so those of the earlier calls expire first.
+    timeoutNanos = Duration.ofMinutes(1).toNanos();
+    submitCalls(15_000, () -> {});
+    long initialTaskCount = network.getTaskCount();
 
-    long taskCount =
-        countTasksOfCalls(
-            () -> {
-              deadlines.schedule(
-                  hedge, context.getClock().readNanos() + MAX_DELAY.toNanos() * 3 / 2);
-              deadlines.cancel(hedge);
-            });
+    submitCalls(
+        1000,
+        () -> {
+          deadlines.schedule(hedge, context.getClock().readNanos() + MAX_DELAY.toNanos() * 3 / 2);
+          deadlines.cancel(hedge);
+        });
 
-    assertThat(taskCount).isEqualTo(expectedTaskCount);
+    assertThat(network.getTaskCount() - initialTaskCount).as("one task per poll").isEqualTo(50);
   }
 
   @Test
@@ -184,12 +186,6 @@ class OperationSchedulerTest {
     context.execute(() -> scheduler.queue.submit(List.of(call)));
     network.runFor(MAX_DELAY);
     return call.failure instanceof OverloadedException;
-  }
-
-  private long countTasksOfCalls(Runnable afterEach) {
-    long initialTaskCount = network.getTaskCount();
-    submitCalls(500, afterEach);
-    return network.getTaskCount() - initialTaskCount;
   }
 
   private void submitCalls(int count, Runnable afterEach) {
