@@ -11,6 +11,7 @@ import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
 import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.transport.TransportSettings;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -33,11 +34,15 @@ class ReadSessionIT extends PostgresFixture {
   private SqlExecutor executor;
 
   @BeforeEach
-  void createExecutor() {
+  void connectToPrimary() {
+    createExecutor(server.getUrl());
+  }
+
+  private void createExecutor(String serverUrl) {
     var runtime = registerResource(new NettyRuntime(PRIMARY_ID, TransportSettings.createDefault()));
     var url =
         new JdbcUrl(
-            server.getUrl()
+            serverUrl
                 + "&options=-c%20TimeZone=Asia/Tokyo%20-c%20default_transaction_isolation=serializable");
     executor = registerResource(new SqlExecutor(url, Duration.ofMinutes(1), runtime));
   }
@@ -50,6 +55,20 @@ class ReadSessionIT extends PostgresFixture {
     assertThat(settings.getFirst())
         .contains("TimeZone=UTC", "transaction_isolation=read committed");
     assertThat(runReadTask(ReadSessionIT::showTimeZone)).isEqualTo("UTC");
+  }
+
+  @Test
+  void keepsAndResetsSettingsOnStandbyThatRefusesDefaultIsolationLevel() throws IOException {
+    createExecutor(startStandby().getUrl());
+    runReadTask(ReadSessionIT::repeatRead);
+    assertThat(runReadTask(ReadSessionIT::showTimeZone)).isEqualTo("UTC");
+
+    String settings =
+        runOtherTask(
+            session ->
+                Sql.queryRow(session, Sql.wrapInTransaction(SETTINGS_QUERY)).getString("settings"));
+
+    assertThat(settings).contains("TimeZone=Asia/Tokyo");
   }
 
   @Test

@@ -20,16 +20,18 @@ final class ReadSession {
 
   /** A missing value resets its setting. */
   private static final String SET_SQL =
-      """
+      wrapStatement(
+          """
       SELECT pg_catalog.set_config(name, value, false)
         FROM ROWS FROM (pg_catalog.unnest(?::pg_catalog.text[]), pg_catalog.unnest(?::pg_catalog.text[]))
-             setting (name, value)""";
+             setting (name, value)""");
 
   /** A reset would discard a value that a login trigger has set. */
   private static final String OVERRIDE_QUERY =
-      """
+      wrapStatement(
+          """
       SELECT FROM pg_catalog.pg_settings
-       WHERE source OPERATOR(pg_catalog.=) 'session' AND name OPERATOR(pg_catalog.=) ANY (?::pg_catalog.text[])""";
+       WHERE source OPERATOR(pg_catalog.=) 'session' AND name OPERATOR(pg_catalog.=) ANY (?::pg_catalog.text[])""");
 
   private final Connection connection;
   private List<String> lastSettings = List.of();
@@ -93,6 +95,11 @@ final class ReadSession {
       Sql.runVerbatim(connection, SET_SQL, names, new String[0]);
       changedNames = null;
     }
+  }
+
+  /** A standby refuses every query at a default level of {@code serializable}. */
+  private static String wrapStatement(String statement) {
+    return "BEGIN ISOLATION LEVEL READ COMMITTED; " + statement + "; COMMIT";
   }
 
   private static String[] listParts(List<String> settings, int index) {
