@@ -73,7 +73,7 @@ The only machine had a load average of 60 to 140 on 32 cores, where rounds are s
 | The same | 90, 96 | 1.16, 1.14 | 40, 43; 836, 786 |
 | The same | 140, 123 | 1.34, 1.26 | 27, 34; 81, 82 |
 
-In the first row only a quarter of the edits probe. Eight more runs, one after the other, differed more by the machine's load than by the change. Three of the four with the limit had the lowest shares of reads on time. A saturated primary gains nothing from it. The fall from 310 rounds on an idle machine is not measured here.
+In the first row only a quarter of the edits probe. Side by side, the shares of reads on time were within two points of each other. Ten more runs, one after the other, are inconclusive. At 23,000 writes a second, two with the limit had 57% and 63% of reads on time, against 90% and 93% without. But the generator's own p99 lateness was 18 to 23 ms in those and 5 to 6 in the others, and a third with the limit had 87% at 5 ms. A saturated primary gains nothing from it. The fall from 310 rounds on an idle machine is not measured here.
 
 ## WAL
 
