@@ -10,7 +10,7 @@ from test_gateway_writes import read_value
 ROW_COUNT = 100_000
 
 
-@expect_failure("a header with only new names below columns of text has the same bytes as a row")
+@expect_failure("a header without the key column's name looks like a row")
 def test_second_header_without_name_of_key_column_is_no_row(cluster: Cluster) -> None:
     text = "code,name\nlamp,Lamp\ndesk,Desk\nsku,title\nchair,Chair\n"
 

@@ -29,7 +29,7 @@ final class CsvSource implements RowSource {
   private final CsvHeader header;
   private final @Nullable PostgresTarget target;
   private final int keyIndex;
-  private final boolean singleHeader;
+  private final RepeatedHeaderCheck repeatedHeaders;
   private final int requiredCellCount;
   private final @Nullable String valueColumn;
 
@@ -46,7 +46,7 @@ final class CsvSource implements RowSource {
     List<String> namedColumns = header.listNamedColumns();
     int valueIndex = mapping.findValueIndex(header.lineNumber(), namedColumns);
     keyIndex = mapping.findKeyIndex(header.names());
-    this.singleHeader = singleHeader;
+    repeatedHeaders = new RepeatedHeaderCheck(header, keyIndex, singleHeader);
     requiredCellCount = header.names().indexOf(namedColumns.getLast()) + 1;
     valueColumn = valueIndex == ColumnMapping.NOT_FOUND ? null : namedColumns.get(valueIndex);
   }
@@ -59,7 +59,6 @@ final class CsvSource implements RowSource {
         reader.readLine();
       }
       CSVParser parser = header.getFormat().parse(reader);
-      var repeatedHeaders = new RepeatedHeaderCheck(header, keyIndex, singleHeader);
       List<String> previousCells = List.of();
       for (CSVRecord record : parser) {
         List<String> cells =

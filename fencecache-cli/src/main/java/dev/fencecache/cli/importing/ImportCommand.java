@@ -96,7 +96,8 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Option(
       names = "--single-header",
-      description = "The CSV file has one header, so a later line that looks like one is data.")
+      description =
+          "The CSV file has one header, so a later cell that equals the key column's name is data.")
   private boolean singleHeader;
 
   @Option(

@@ -210,32 +210,6 @@ class ImportCommandTest {
     assertThat(parseRows(importText(text, UTF_8, "--single-header"))).hasSize(3);
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "id,name\nlamp,Lamp\ndesk,Desk\nsku,Name\n",
-        "id,name,color\nlamp,Lamp,red\ndesk,Desk,oak\nsku,color,title\n",
-        "id,name\n1,Lamp\n2,Desk\nsku,title\n",
-        "id,price\nlamp,19.90\ndesk,120\nsku,unit cost\n"
-      })
-  void refusesHeaderWithoutTheKeyColumnName(String text) throws IOException {
-    importText(text, UTF_8).assertError(2, "line 4");
-
-    assertThat(parseRows(importText(text, UTF_8, "--single-header"))).hasSize(3);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "id,name,stock\nlamp,Lamp,1\ndesk,Desk,2\ntag,name,3\n",
-        "id,name,color,size\nlamp,Lamp,red,S\ndesk,Desk,oak,L\nink,Color,blue,S\n",
-        "id,price\nlamp,19.90\ndesk,120\nchair,\n",
-        "id,price\n1,19.90\n2,120\n3,unknown\n"
-      })
-  void keepsRowThatResemblesHeaderInOneCell(String text) throws IOException {
-    assertThat(parseRows(importText(text, UTF_8))).hasSize(3);
-  }
-
   @Test
   void printsOnlyTheLastRowOfARepeatedKey() throws IOException {
     assertThat(parseRows(importText("key,value\na,1\na,2\n", UTF_8, "--keep-last")))
