@@ -30,7 +30,7 @@ Each cell has refreshes + misses. The cost counts a miss as four refreshes. The 
 | Oracle: a read before the next write has a probability above 1/4 | 60 + 0 | 61 + 0 | 61 + 0 | 61 |
 | Oracle: it will be read | 46 + 0 | 48 + 0 | 47 + 0 | 47 |
 
-Every rule that reaches 35 in `sale` has at least 23 misses later, in the phases with faults. For other traffic, the costs after 50 minutes are:
+Every rule that reaches 35 in `sale` has at least 19 misses later, in the phases with faults. For other traffic, the costs after 50 minutes are:
 
 | Traffic | Before | **Four unread** | Two hits | Oracle with the rates |
 |---|---|---|---|---|
@@ -44,7 +44,7 @@ So a better estimator could save at most a fifth, and nothing in the marketplace
 
 These are single runs with 3 cache nodes, clients and standbys, and TLS. Each pair ran side by side, at a load average of 50 to 130 on 32 cores. Latency therefore means little, and failed reads in the preload add misses to the first phases.
 
-The rule of two hits (TWO_HITS, reverted), at scale 0.06:
+The rule of two hits (b81eed96, reverted), at scale 0.06:
 
 | Seconds of the sale's writes | Four unread: refreshes + misses | Cores, all processes | Two hits | Cores |
 |---|---|---|---|---|
@@ -87,6 +87,23 @@ A threshold of three hits would fit only this lag and these rates. With flat pop
 A further miss costs about 270 µs below 1,400 a second, and under 60 µs above. A refresh cost 80 µs in a quiet run at scale 0.5. At full size, where read-backs alone are 1,250 a second, we therefore estimate a saving of 0.7 cores. That is not measured.
 
 The table's runs deferred in every lag. Because that only adds misses beside a primary with spare capacity, **a node now defers only for 5 s after the primary has failed a refresh or has taken over 40 ms for one**.
+
+## All changes together
+
+55dc9a06 and cc14da1e, side by side as above. The second also has some changes to the trigger and the origin. No run had a violation.
+
+| Before and after | Refreshes | Misses | Keys at the primary | On time, % |
+|---|---|---|---|---|
+| `sale`, scale 0.06 | 58, 59 | 8.3, 8.2 | 3, 3 | 99.985, 99.990 |
+| Its writes, seconds 75 to 105 | 58, 61 | 10.8, 7.7 | 3, 3 | 99.94, 99.93 |
+| `replica_lag` | 56, 54 | 11.1, 13.3 | 54, 32 | 99.96, 99.97 |
+| `all_failures` | 45, 44 | 43, 42 | 41, 26 | 98.6, 98.7 |
+| `zone_loss` | 33, 35 | 69, 67 | 4, 3 | 99.42, 99.46 |
+| `catalog_sale`, scale 0.02: `sale` | 73, 73 | 44, 44 | 5, 5 | 99.88, 99.97 |
+| `listing_sale`, scale 0.02: `sale` | 87, 87 | 17, 14 | 4, 4 | 99.93, 99.97 |
+| `flash_sale` on the built-in store, scale 0.03: `sale` | None | 12.4, 12.3 | 0, 0 | 99.996, 99.990 |
+
+From second 75 to 105, the standbys took 0.68 cores before and 0.60 after.
 
 ## What stands in the way
 
