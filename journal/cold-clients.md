@@ -54,6 +54,19 @@ The one client that still failed was ready only 1 s before its traffic. With tra
 
 **Wrong guess: that the longer queue alone would help.** It first looked like a gain of two thirds in one run of the runner. In pairs it failed 21% to 43% against 12% to 32%, because of 3: every accepted read was sent, and answered too late.
 
+## The whole workload
+
+Three alternating runs of 6e48859c and 1fd08d23 on a quiet 32-vCPU machine, at scale 0.5 with 12 nodes, 12 clients and TLS. Each lost the zone twice, directly after the warm-up, and scored 24 s of each return, so the shares are lower than the workload's. In the second return the four new clients were confined to three vCPUs, at 16,700 keys/s each, four times the rate on separate machines. The first run of 6e48859c lost 7% to 9% of its time to steal.
+
+| Return | Measure, % | Before | After |
+|---|---|---|---|
+| First | On time | 68.6, 95.1, 94.5 | 94.2, 97.4, 95.3 |
+| First | Failed | 3.1, 0.04, under 0.001 | 0, 0, 0 |
+| Confined | On time | 75.1, 87.8, 84.9 | 84.2, 86.2, 85.1 |
+| Confined | Failed | 14.6, 4.4, 7.9 | 8.5, 7.2, 7.9 |
+
+**The share on time did not measurably change, and the confined clients failed no less.** In all six runs about 40% or more of their reads were still late 14 s after their traffic began. That looks like a lasting overload, in which the driver showed little gain either. The best confined run was the old code's. No run had a violation.
+
 ## What stands in the way
 
 A client that gets its traffic before it has had about 5 s of CPU time still fails most reads for 10 s or more. Its compilers take half of the process's time, and a library cannot lower their priority. An application avoids that by reporting that it is ready only after `build()`. The runner sends at second 10 in any case.

@@ -73,8 +73,10 @@ class StalledLoopTest {
     cluster.readText(client, "a");
     long secondVersion = cluster.database.putRow("a", "new");
     cluster.advanceMillis(1000);
+    int previousCount = countRequests();
 
     assertThat(readAfterStall(client, ReadOptions.defaults())).isEqualTo(firstVersion);
+    assertThat(countRequests()).isEqualTo(previousCount);
     assertThat(readAfterStall(client, ReadOptions.primary())).isEqualTo(secondVersion);
     assertThat(readAfterStall(client, ReadOptions.maxStaleness(Duration.ofMillis(500))))
         .isEqualTo(secondVersion);
