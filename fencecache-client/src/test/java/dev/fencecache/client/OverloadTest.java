@@ -12,6 +12,7 @@ import dev.fencecache.core.message.OriginMessage;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Reads arrive at a fixed rate, whatever happens to earlier ones. */
@@ -102,6 +103,21 @@ class OverloadTest {
 
     cluster.advanceMillis(3000);
     assertThat(answerCount).isEqualTo(sentCount);
+  }
+
+  @Test
+  void delaysRetriesOfAReadThatAFullQueueRefuses() {
+    FenceCacheClient client = cluster.startClient();
+    var error = new RequestError(ErrorCode.UNAVAILABLE, "the table is slow", 250, null, null);
+    List<FakeNode> primaries = cluster.listNodes(Role.PRIMARY_GROUP);
+    Stream.concat(primaries.stream(), cluster.listNodes(Role.REPLICA).stream())
+        .forEach(node -> node.refuseRequests(OriginMessage.ReadRequest.class, error));
+
+    assertThat(cluster.awaitFailure(client.getAsync("a"))).hasMessageContaining(error.detail());
+
+    assertThat(primaries)
+        .flatMap(node -> node.listReceived(OriginMessage.ReadRequest.class))
+        .hasSizeBetween(2, 5);
   }
 
   @Test

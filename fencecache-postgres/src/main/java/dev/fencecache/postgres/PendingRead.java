@@ -33,8 +33,12 @@ record PendingRead(
   }
 
   void failOrDecline(ErrorCode code, String detail) {
+    failOrDecline(RequestError.of(code, detail));
+  }
+
+  void failOrDecline(RequestError error) {
     if (isPrimary) {
-      fail(code, detail);
+      callback.onFailure(error);
     } else {
       decline();
     }

@@ -55,6 +55,11 @@ final class ReadDispatcher {
   /** Limits the growth of a table's queries if its fixed cost was measured during a stall. */
   private static final int MAX_GROWTH_FACTOR = 8;
 
+  private static final RequestError OVERLOAD_ERROR =
+      new RequestError(ErrorCode.OVERLOADED, "too many reads await PostgreSQL", 25, null, null);
+
+  private static final RequestError STALL_ERROR = createRetriableError(OVERLOAD_ERROR.detail());
+
   /** What a table's last statement has shown, which selects the timeouts of the next. */
   enum TableState {
     NORMAL,
@@ -96,20 +101,29 @@ final class ReadDispatcher {
 
   private final NodeContext context;
   private final Reader reader;
+  private final OverloadDetector overloadDetector;
   private final SharedQueue sharedQueue;
   private final SharedQueue backgroundQueue;
 
   /** A queue outlasts its table's isolation until it has run its remaining reads. */
   private final Map<String, TableQueue> tableQueuesByPrefix = new HashMap<>();
 
+  private int isolatedQueryCount;
   private boolean wasLastReadPrimary;
   private boolean isMeasuringFixedCost;
 
   ReadDispatcher(NodeContext context, Reader reader) {
     this.context = context;
     this.reader = reader;
+    overloadDetector = new OverloadDetector(context.getClock());
     sharedQueue = new SharedQueue(SHARED_QUERY_COUNT);
     backgroundQueue = new SharedQueue(BACKGROUND_QUERY_COUNT);
+  }
+
+  /** A full queue has no room before its next queries end, so the client delays its retry. */
+  private static RequestError createRetriableError(String detail) {
+    int retryAfterMillis = (int) Duration.ofNanos(ReadAdmission.TARGET_DELAY_NANOS).toMillis();
+    return new RequestError(ErrorCode.UNAVAILABLE, detail, retryAfterMillis, null, null);
   }
 
   void addRead(PendingRead read) {
@@ -124,7 +138,9 @@ final class ReadDispatcher {
   /** Returns the error with which an isolated table's queue refuses new reads, or null. */
   @Nullable RequestError findRefusal(Definition definition) {
     TableQueue queue = findIsolatedQueue(definition);
-    return queue != null && queue.isFull(wasLastReadPrimary) ? queue.createRefusal() : null;
+    return queue != null && queue.isFull(wasLastReadPrimary)
+        ? queue.classifyRefusal(wasLastReadPrimary)
+        : null;
   }
 
   private @Nullable TableQueue findIsolatedQueue(@Nullable Definition definition) {
@@ -174,7 +190,8 @@ final class ReadDispatcher {
 
   private void finishQuery(ReadQueue queue, Query query) {
     if (queue instanceof TableQueue table) {
-      table.runningQueries.remove(query);
+      table.runningKeyCounts.remove(Integer.valueOf(query.keyCount()));
+      isolatedQueryCount--;
     }
     queue.finishQuery(query);
     tableQueuesByPrefix.values().removeIf(TableQueue::isUnused);
@@ -183,6 +200,8 @@ final class ReadDispatcher {
   /** The only place where a table enters or leaves isolation. */
   private void applyMeasurement(TableState queryState, Measurement statement) {
     TableState state = TableState.classifyStatement(statement);
+    overloadDetector.recordStatement(
+        statement.definition().keyPrefix(), state == TableState.NORMAL);
     if (state == TableState.NORMAL
         && !tableQueuesByPrefix.containsKey(statement.definition().keyPrefix())) {
       return;
@@ -304,10 +323,10 @@ final class ReadDispatcher {
 
     @Override
     void refuseRead(PendingRead read) {
-      // A stall says nothing about the server's capacity, and the client retries UNAVAILABLE.
+      // A brief stall says nothing about the server's capacity.
+      boolean isSustained = overloadDetector.recordRefusal();
       read.failOrDecline(
-          getStallNanos() > SLOW_STATEMENT_NANOS ? ErrorCode.UNAVAILABLE : ErrorCode.OVERLOADED,
-          "too many reads await PostgreSQL");
+          isSustained || getStallNanos() <= SLOW_STATEMENT_NANOS ? OVERLOAD_ERROR : STALL_ERROR);
     }
 
     @Override
@@ -318,7 +337,8 @@ final class ReadDispatcher {
 
   private final class TableQueue extends ReadQueue {
     private final Definition definition;
-    private final List<Query> runningQueries = new ArrayList<>();
+    private final RequestError tableError;
+    private final List<Integer> runningKeyCounts = new ArrayList<>();
     private TableState state = TableState.NORMAL;
     private LockLimit lockLimit = LockLimit.NONE;
     private long fixedCostNanos;
@@ -330,6 +350,7 @@ final class ReadDispatcher {
     TableQueue(Definition definition) {
       super(context);
       this.definition = definition;
+      tableError = createRetriableError(definition.describeName() + " is locked or slow");
     }
 
     void updateKeyCost(Measurement statement, boolean mayIncludeLockWait) {
@@ -365,12 +386,17 @@ final class ReadDispatcher {
     }
 
     /**
-     * A full queue shows only that this table's connections are busy. {@code OVERLOADED} would make
-     * the client refuse its reads of other tables too.
+     * Returns the error for a new read that this full queue refuses. The primary's {@code
+     * OVERLOADED} makes a client refuse its reads of other tables too. A standby's only sends them
+     * elsewhere, and for a shorter time than {@code UNAVAILABLE} does.
      */
-    RequestError createRefusal() {
-      return RequestError.of(
-          ErrorCode.UNAVAILABLE, definition.describeName() + " is locked or slow");
+    RequestError classifyRefusal(boolean isPrimary) {
+      boolean isOverloaded =
+          isPrimary
+              ? !overloadDetector.hasFastTable()
+                  && overloadDetector.recordRefusal()
+              : state != TableState.LOCKED;
+      return isOverloaded ? OVERLOAD_ERROR : tableError;
     }
 
     /** On a standby, one waiting read suffices to notice the end of a lock. */
@@ -389,16 +415,14 @@ final class ReadDispatcher {
         return 1;
       }
       // Reads that wait here merge into one query, unlike those that wait for a slot.
-      if (runningQueries.stream()
-              .filter(query -> query.countKeys() > lockLimit.maxPrunedKeyCount())
-              .count()
-          >= lockLimit.slotCount()) {
+      int usedSlotCount = 0;
+      for (int keyCount : runningKeyCounts) {
+        usedSlotCount += keyCount > lockLimit.maxPrunedKeyCount() ? 1 : 0;
+      }
+      if (usedSlotCount >= lockLimit.slotCount()) {
         return getQueryCount();
       }
-      int otherQueryCount = -getQueryCount();
-      for (TableQueue queue : tableQueuesByPrefix.values()) {
-        otherQueryCount += queue.getQueryCount();
-      }
+      int otherQueryCount = isolatedQueryCount - getQueryCount();
       return Math.max(1, ISOLATED_QUERY_COUNT - otherQueryCount);
     }
 
@@ -412,7 +436,8 @@ final class ReadDispatcher {
 
     @Override
     void runQuery(Query query) {
-      runningQueries.add(query);
+      runningKeyCounts.add(query.keyCount());
+      isolatedQueryCount++;
       boolean waitsForLock =
           state == TableState.LOCKED || query.reads().stream().anyMatch(PendingRead::hasMetLock);
       if (waitsForLock) {
@@ -427,13 +452,13 @@ final class ReadDispatcher {
     @Override
     void refuseRead(PendingRead read) {
       reader.countFailedRead(definition);
-      RequestError refusal = createRefusal();
-      read.failOrDecline(refusal.code(), refusal.detail());
+      read.failOrDecline(classifyRefusal(read.isPrimary()));
     }
 
     @Override
     void expireRead(PendingRead read) {
-      refuseRead(read);
+      reader.countFailedRead(definition);
+      read.failOrDecline(ErrorCode.UNAVAILABLE, tableError.detail());
     }
   }
 }

@@ -24,11 +24,7 @@ abstract class ReadQueue {
   private static final int MAX_READ_COUNT = 4096;
 
   /** The reads that share a connection's next statements. */
-  record Query(List<PendingRead> reads, boolean isDeferred) {
-    int countKeys() {
-      return reads.stream().mapToInt(read -> read.keys().size()).sum();
-    }
-
+  record Query(List<PendingRead> reads, int keyCount, boolean isDeferred) {
     List<Key> listKeys() {
       return reads.stream().flatMap(read -> read.keys().stream()).toList();
     }
@@ -257,7 +253,8 @@ abstract class ReadQueue {
   private void startFirstQuery() {
     var merged = new ArrayList<PendingRead>();
     int maxKeyCount = getMaxKeysPerQuery();
-    for (int keyCount = 0; !reads.isEmpty() && keyCount < maxKeyCount; ) {
+    int keyCount = 0;
+    while (!reads.isEmpty() && keyCount < maxKeyCount) {
       merged.add(removeFirstRead());
       keyCount += merged.getLast().keys().size();
     }
@@ -267,7 +264,7 @@ abstract class ReadQueue {
       mergeTimer = null;
     }
     merged.sort(Comparator.comparingInt(read -> read.keys().size()));
-    startQuery(new Query(merged, /* isDeferred= */ false));
+    startQuery(new Query(merged, keyCount, /* isDeferred= */ false));
   }
 
   private void startDeferredQuery() {
@@ -278,7 +275,7 @@ abstract class ReadQueue {
       merged.add(deferredReads.remove().read);
       keyCount += merged.getLast().keys().size();
     }
-    startQuery(new Query(merged, /* isDeferred= */ true));
+    startQuery(new Query(merged, keyCount, /* isDeferred= */ true));
   }
 
   private void startQuery(Query query) {

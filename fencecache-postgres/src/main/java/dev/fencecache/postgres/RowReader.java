@@ -7,6 +7,7 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.ReadLimit;
+import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.BatchLog.SequencedWrite;
 import dev.fencecache.postgres.ReadDispatcher.QueryResult;
@@ -26,6 +27,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +61,7 @@ final class RowReader implements ReadDispatcher.Reader {
   private final RowQuery slowQuery;
   private final RowQuery lockedQuery;
   private final RecentRefusals refusals;
+  private final Map<String, Counter> failedReadCountersByPrefix = new HashMap<>();
   private long unsettledBytes;
 
   RowReader(
@@ -158,7 +161,10 @@ final class RowReader implements ReadDispatcher.Reader {
 
   @Override
   public void countFailedRead(Definition definition) {
-    countEvent("postgres_failed_reads_total", definition);
+    failedReadCountersByPrefix
+        .computeIfAbsent(
+            definition.keyPrefix(), prefix -> getCounter("postgres_failed_reads_total", prefix))
+        .increment();
   }
 
   @Override
@@ -354,10 +360,11 @@ final class RowReader implements ReadDispatcher.Reader {
 
   private void countEvent(String metricName, @Nullable Definition definition) {
     if (definition != null) {
-      context
-          .getMetrics()
-          .getCounter(metricName, TableMonitor.createLabel(definition.keyPrefix()))
-          .add(1);
+      getCounter(metricName, definition.keyPrefix()).increment();
     }
+  }
+
+  private Counter getCounter(String metricName, String keyPrefix) {
+    return context.getMetrics().getCounter(metricName, TableMonitor.createLabel(keyPrefix));
   }
 }

@@ -3,6 +3,7 @@ package dev.fencecache.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.ReadLimit;
@@ -213,8 +214,50 @@ class ReadDispatcherTest {
   @Test
   void reportsNoOverloadForFullQueueOfIsolatedTable() {
     product.keyCost = Duration.ofMillis(30);
+    seller.startReads(1, 5);
 
     assertUnavailableButNotOverloaded(product.startReads(400, 5), 5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void reportsOverloadIfEveryTableIsSlow(int tableCount) {
+    List<FakeTable> tables = List.of(product, seller).subList(0, tableCount);
+    for (FakeTable table : tables) {
+      table.statementCost = Duration.ofMillis(80);
+      table.startReads(10_000, 4);
+    }
+    runMillis(2000);
+
+    List<Outcome> outcomes = product.startReads(1000, 2);
+    runMillis(4000);
+
+    assertThat(outcomes.stream().map(Outcome::status).distinct()).containsOnly("OK", "OVERLOADED");
+  }
+
+  @Test
+  void reportsOverloadOfSlowTableOnceNoOtherIsRead() {
+    seller.startReads(1, 1);
+    product.keyCost = Duration.ofMillis(30);
+    product.startReads(400, 14);
+    runMillis(13_000);
+
+    List<Outcome> outcomes = product.startReads(400, 1);
+    runMillis(3000);
+
+    assertThat(outcomes.stream().map(Outcome::status)).contains("OVERLOADED");
+  }
+
+  @Test
+  void reportsOverloadOfSlowStandbyAtOnce() {
+    isPrimary = false;
+    product.keyCost = Duration.ofMillis(30);
+    seller.startReads(10, 2);
+    product.startReads(2000, 2);
+    runMillis(1000);
+
+    assertThat(dispatcher.findRefusal(product.definition).code()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(dispatcher.findRefusal(seller.definition)).isNull();
   }
 
   @ParameterizedTest

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadOperation extends RoutedOperation {
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long MAX_RETRY_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** How long the refusal of one attempt waits for another attempt to succeed. */
   private static final long REFUSAL_DELAY_NANOS = Duration.ofMillis(40).toNanos();
@@ -63,6 +64,7 @@ final class ReadOperation extends RoutedOperation {
   private boolean leading;
 
   private int rejectionCount;
+  private long retryBackoffNanos;
   private boolean directReadPending;
   private boolean cacheWaitLimited;
 
@@ -438,8 +440,20 @@ final class ReadOperation extends RoutedOperation {
       handleRefusal(exception);
     } else if (!tryFallBackOnNearCache()) {
       forgetTriedNodes();
-      resumeAfter(RETRY_DELAY_NANOS, error.detail());
+      resumeAfter(computeRetryDelayNanos(error), error.detail());
     }
+  }
+
+  /** An origin whose queue is full names a delay, which doubles with each such refusal. */
+  private long computeRetryDelayNanos(RequestError error) {
+    if (error.retryAfterMillis() <= 0) {
+      return RETRY_DELAY_NANOS;
+    }
+    retryBackoffNanos =
+        Math.min(
+            MAX_RETRY_DELAY_NANOS,
+            Math.max(2 * retryBackoffNanos, Duration.ofMillis(error.retryAfterMillis()).toNanos()));
+    return retryBackoffNanos;
   }
 
   private void handleRefusal(FenceCacheException error) {
