@@ -3,7 +3,7 @@
 from pathlib import Path
 
 import pytest
-from harness import Cluster, Database, wait_until
+from harness import Cluster, Database, expect_failure, wait_until
 from test_client_packages import describe_gateway
 from test_django_releases import MODELS, VIEWS, Release
 
@@ -43,6 +43,7 @@ def test_check_refuses_filter_that_is_added_at_compilation(directory: Path, data
         release.create_products(database)
 
 
+@expect_failure("only statements of Django's cursors are observed")
 def test_view_does_not_return_row_that_search_path_of_driver_hides(
     directory: Path, database: Database, cluster: Cluster
 ) -> None:

@@ -1,10 +1,17 @@
-# A Django view ignored a `search_path` that no cursor had set
+# Open: a Django view ignores a `search_path` that no cursor has set
 
 - **Found by:** a tester of the connectors.
-- **How it showed:** the ORM read a tenant's table, and the view returned another schema's rows. The path came from the role's default, the driver's connection or an SQL function.
-- **Cause:** the path was checked only after a statement of Django's cursors that names it.
-- **Fix:** each process checks each view at its first read. A path can select another table only if two schemas have the table's name. For such a view, every read checks an open connection. A closed one will start with the default path, which is checked once. On PostgreSQL 18, a path that the server newly reports is checked too.
-- **Sibling:** a manager's query class could add a filter in `get_compiler`. The check now reads the compiler's query.
-- **Test:** `test_tenancy.py` and `test_django_limits.py`.
-- **Cost:** a process's first read of a view needs the database. With ambiguous names, a read beside an open connection makes two catalog queries.
-- **Not covered:** a second schema that appears after a process's check, if only the driver or a function selects it, and a role's default that changes after it. Closing those takes a query for every read of every application. A periodic query would block cached reads on a connection to a lost primary.
+- **How it shows:** the ORM reads a tenant's table, and the view returns another schema's rows. The path comes from the role's default, the driver's connection or an SQL function.
+- **Cause:** the path is checked only after a statement of Django's cursors that names it. Only a query shows any other change.
+- **Test:** the expected failure of `test_django_limits.py`.
+
+## The option that failed
+
+Each process checked each view at its first read, on a new connection. If two schemas had one of its tables, each read also checked the thread's open connection. A tester of the packages found these regressions, so both checks were removed:
+
+- While PostgreSQL had no free connection, a new worker answered each cache hit with 503, and tried another connection for each.
+- Workers whose transactions held all of PgBouncer's connections waited for another one.
+- A first read after the main thread had returned raised `RuntimeError`, because an executor accepts no task then.
+- An unrelated table of the same name, as in an audit schema, cost two queries per hit, and failed for a role without grants.
+
+A hit must not need a database connection. `test_django_hits.py` checks that.

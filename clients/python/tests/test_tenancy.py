@@ -1,8 +1,6 @@
 """A view must not answer for a request whose ORM queries select other rows."""
 
-import asyncio
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 from unittest import mock
 from uuid import uuid4
@@ -17,12 +15,7 @@ from shop.cache_views import CategoryListing, ProductBySlug, ProductPage, Seller
 from shop.models import Image, Product
 
 from fencecache.django import open_scope
-from fencecache.django.tenancy import (
-    can_change_search_path,
-    find_primary_alias,
-    unambiguous_paths_by_view,
-    views_of_default_path,
-)
+from fencecache.django.tenancy import can_change_search_path, find_primary_alias
 
 
 @pytest.fixture(name="product", autouse=True)
@@ -36,13 +29,9 @@ def create_product() -> Iterator[Product]:
 def create_tenant_schema() -> Iterator[Any]:
     with connection.cursor() as cursor:
         cursor.execute("CREATE SCHEMA tenant; CREATE TABLE tenant.shop_seller (LIKE shop_seller)")
-        # As in a process that starts after the schema was created.
-        unambiguous_paths_by_view.clear()
-        views_of_default_path.clear()
         yield cursor
         cursor.execute("RESET search_path; DROP SCHEMA tenant CASCADE")
     vars(connections["default"]).pop("fencecache_verified_views", None)
-    unambiguous_paths_by_view.clear()
 
 
 def filter_default_manager(model: Any, alias: str | None = None, **conditions: Any) -> Any:
@@ -110,44 +99,6 @@ def test_refuses_only_tables_that_search_path_replaces(product: Product, cursor:
     with CaptureQueriesContext(connection) as queries:
         assert ProductBySlug.get(slug=product.slug) == product
     assert list(queries) == []
-
-
-@pytest.mark.parametrize("statement", [None, "SELECT tenant.select_tenant()"])
-def test_refuses_search_path_of_driver_or_function(product: Product, cursor: Any, statement: str | None) -> None:
-    connection.connection.execute(
-        "CREATE FUNCTION tenant.select_tenant() RETURNS void LANGUAGE sql AS 'SET search_path = tenant, public'")
-    with open_scope() as scope:
-        scope.has_written = False
-        assert ProductPage.get(pk=product.pk) == product
-        assert not scope.has_written
-
-    if statement is None:
-        connection.connection.execute("SET search_path = tenant, public")
-    else:
-        cursor.execute(statement)
-
-    with pytest.raises(ImproperlyConfigured, match="shop_seller"):
-        ProductPage.get(pk=product.pk)
-
-
-def test_refuses_default_search_path_of_role_without_open_connection(product: Product, cursor: Any) -> None:
-    async def read_view(view: Any, **key: Any) -> Any:
-        return view.get(**key)
-
-    def read_on_new_thread(view: Any, **key: Any) -> Any:
-        with ThreadPoolExecutor(1) as executor:
-            return executor.submit(asyncio.run, read_view(view, **key)).result()
-
-    ProductBySlug.get(slug=product.slug)
-    unambiguous_paths_by_view.clear()
-    cursor.execute("ALTER ROLE CURRENT_USER SET search_path = tenant, public")
-    try:
-        assert read_on_new_thread(ProductBySlug, slug=product.slug) == product
-        with pytest.raises(ImproperlyConfigured, match="shop_seller"):
-            read_on_new_thread(ProductPage, pk=product.pk)
-    finally:
-        cursor.execute("ALTER ROLE CURRENT_USER RESET search_path")
-    assert read_on_new_thread(ProductPage, pk=product.pk) == product
 
 
 def test_refuses_search_path_in_parameter(product: Product, cursor: Any) -> None:

@@ -93,16 +93,6 @@ def translate_error(context: str, error: Exception) -> Exception:
     return error_type(f"{context}, which failed: {error}")
 
 
-def create_thread_connection(alias: str) -> Any:
-    """Gives the calling thread, which belongs to this package, an unpooled connection that it must close."""
-    template = connections[alias]
-    # The application's threads can hold every connection of Django's pool while they wait for this one.
-    options = template.settings_dict["OPTIONS"] | {"connect_timeout": TIMEOUT_S}
-    options.pop("pool", None)
-    connections[alias] = type(template)(template.settings_dict | {"OPTIONS": options}, alias)
-    return connections[alias]
-
-
 class WorkerPool:
     """The database enforces `max_read_count` for all hosts. This keeps a process's excess from opening connections."""
 
@@ -162,7 +152,12 @@ class Worker(threading.Thread):
         return result.result()
 
     def run(self) -> None:
-        connection = create_thread_connection(self._pool.alias)
+        template = connections[self._pool.alias]
+        # The application's threads can hold every connection of Django's pool while they wait for this one.
+        options = template.settings_dict["OPTIONS"] | {"connect_timeout": TIMEOUT_S}
+        options.pop("pool", None)
+        connection = type(template)(template.settings_dict | {"OPTIONS": options}, self._pool.alias)
+        connections[self._pool.alias] = connection
         try:
             while request := self._wait_for_request():
                 keys, token, result = request

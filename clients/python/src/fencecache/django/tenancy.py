@@ -5,21 +5,17 @@ Routers, managers and `search_path` can depend on the request, so each read chec
 
 import re
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
 from functools import cache
 from typing import Any
 
 from django.core.exceptions import ImproperlyConfigured
-from django.db import OperationalError, ProgrammingError, connections, router
+from django.db import connections, router
 from django.db.backends.base.base import BaseDatabaseWrapper
 from django.db.backends.signals import connection_created
 from django.db.models import Expression, Manager
 from django.db.models.expressions import Col
 from django.db.models.sql import Query
 
-from ..errors import UnavailableError
-from .database import create_thread_connection, get_sql_state, translate_error
 from .scope import has_transaction
 
 # These search lower-case text, and start with a literal for speed. The role decides "$user" in the path.
@@ -43,12 +39,6 @@ LIST_OTHER_TABLES = """
         UNION SELECT unnest(referenced_prefixes) FROM used JOIN fencecache.value_query ON key_prefix = prefix)
       SELECT FROM used JOIN fencecache.source_table ON key_prefix = prefix
        WHERE to_regclass(quote_ident(schema_name) || '.' || quote_ident(table_name)) = to_regclass(name))"""
-INSUFFICIENT_PRIVILEGE_STATE = "42501"
-
-# The views whose tables a new connection's search_path selects.
-views_of_default_path: set[str] = set()
-# For each queried view, the values of get_reported_path() under which its tables' names were unique.
-unambiguous_paths_by_view: dict[str, set[str | None]] = {}
 
 
 def check_router(model: Any, alias: str) -> None:
@@ -98,69 +88,25 @@ def get_configured_search_paths(connection: Any) -> list[str]:
 
 
 def check_search_path(connection: Any, view_name: str, table_names: list[str]) -> None:
-    """Requires that the ORM's next query would use the tables on which the view is installed."""
+    """Runs a query only if the connection can have left the search_path with which it was opened."""
     verified_names = getattr(connection, "fencecache_verified_views", None)
     # Such a backend can set the path just before a statement.
     if type(connection)._cursor is not BaseDatabaseWrapper._cursor:
         verified_names = set()
     if verified_names is not None and view_name not in verified_names:
-        check_selected_tables(connection, view_name, table_names)
-        # The end of a transaction can restore another path.
-        if not has_transaction(connection):
-            verified_names.add(view_name)
-    elif connection.connection is not None:
-        if view_name not in unambiguous_paths_by_view:
-            # That usually spares the application's connection. If it fails, the query below decides.
-            with suppress(ImproperlyConfigured, UnavailableError):
-                check_default_path(connection.alias, view_name, table_names)
-        # The driver or an SQL function can have set the path, which matters only if a table's name is ambiguous.
-        if get_reported_path(connection) not in unambiguous_paths_by_view.get(view_name, ()):
-            check_selected_tables(connection, view_name, table_names)
-    elif view_name not in views_of_default_path and not unambiguous_paths_by_view.get(view_name):
-        check_default_path(connection.alias, view_name, table_names)
-
-
-def get_reported_path(connection: Any) -> str | None:
-    """PostgreSQL 18 reports each change of search_path to the driver. Earlier versions give None."""
-    path: str | None = connection.connection.info.parameter_status("search_path")
-    return path
-
-
-def check_default_path(alias: str, view_name: str, table_names: list[str]) -> None:
-    def check_new_connection() -> None:
-        with closing(create_thread_connection(alias)) as connection:
-            check_selected_tables(connection, view_name, table_names)
-
-    # The caller's thread can be that of an event loop, on which Django refuses queries.
-    with ThreadPoolExecutor(1) as executor:
-        executor.submit(check_new_connection).result()
-    views_of_default_path.add(view_name)
-
-
-def check_selected_tables(connection: Any, view_name: str, table_names: list[str]) -> None:
-    try:
         with connection.cursor() as cursor:
             cursor.execute(LIST_AMBIGUOUS_TABLES, [table_names])
             ambiguous_names = [name for name, in cursor.fetchall()]
         if ambiguous_names:
-            unambiguous_paths_by_view[view_name] = set()
             require_installed_tables(connection, view_name, ambiguous_names)
-        else:
-            unambiguous_paths_by_view.setdefault(view_name, set()).add(get_reported_path(connection))
-    except OperationalError as error:
-        raise translate_error(f"view={view_name} needs a check of search_path", error) from error
+        # The end of a transaction can restore another path.
+        if not has_transaction(connection):
+            verified_names.add(view_name)
 
 
 def require_installed_tables(connection: Any, view_name: str, table_names: list[str]) -> None:
     with connection.cursor() as cursor:
-        try:
-            cursor.execute(LIST_OTHER_TABLES, [table_names, f"{view_name}:"])
-        except ProgrammingError as error:
-            if get_sql_state(error) != INSUFFICIENT_PRIVILEGE_STATE:
-                raise
-            raise ImproperlyConfigured(
-                f"the check that search_path selects the tables={table_names} of view={view_name} needs USAGE on "
-                "the schema fencecache, and SELECT on its tables value_query and source_table") from error
+        cursor.execute(LIST_OTHER_TABLES, [table_names, f"{view_name}:"])
         if other_names := [name for name, in cursor.fetchall()]:
             raise ImproperlyConfigured(
                 f"view={view_name} is not installed on the tables={other_names} that the current search_path selects")
