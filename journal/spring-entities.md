@@ -34,4 +34,7 @@ A value has no column types, so a timestamp looks like text, and JSON's `null` l
 | Put the types into each value | It changes the values of every client. |
 | Read an ambiguous value from the database | Each row with a `NULL` would miss the cache. |
 | Query all entities at the start | It delays applications that read no entity, and needs a second path for a database that is down then. |
-| **Query a table at the first read of its entity** | Chosen. The query can wait for a connection, so the template then reads the value again. |
+| Query a table at the first read of its entity | Tried and removed. With an exhausted pool, hits waited 30 s and failed. With Hibernate's multi-tenancy, every read without a tenant failed. |
+| Refuse a null `JsonNode` whose column allows both kinds of null | Tried and removed. Each row with SQL's `NULL`, the usual case, failed. |
+
+A hit must not need a database connection, so these differences remain. The test has them as expected failures.

@@ -5,6 +5,8 @@ import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.Calendar;
 import java.util.Collection;
 import java.util.Date;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import javax.sql.DataSource;
 import org.hibernate.Hibernate;
 import org.hibernate.Interceptor;
 import org.hibernate.boot.model.naming.CamelCaseToUnderscoresNamingStrategy;
@@ -26,7 +29,6 @@ import org.hibernate.type.Type;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.dao.TypeMismatchDataAccessException;
-import org.springframework.orm.jpa.SharedEntityManagerCreator;
 import org.springframework.util.ReflectionUtils;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PostMapping;
@@ -36,7 +38,7 @@ import org.springframework.web.bind.annotation.RestController;
 /** The application of test_spring_entities.py. It reads through Hibernate and the template. */
 @RestController
 @EnableAutoConfiguration
-public record EntityShop(FenceCacheTemplate cache, EntityManagerFactory factory) {
+public record EntityShop(FenceCacheTemplate cache, EntityManagerFactory factory, DataSource dataSource) {
   /** Maps the field price to the column list_price. */
   public static final class ListPriceNamingStrategy extends CamelCaseToUnderscoresNamingStrategy {
     @Override
@@ -65,11 +67,12 @@ public record EntityShop(FenceCacheTemplate cache, EntityManagerFactory factory)
     public void postFlush(Iterator<Object> entities) {}
   }
 
-  /** The request's entity manager keeps its connection after the query. */
+  /** Reads an entity while this thread holds a connection, which can be the pool's only one. */
   @GetMapping("/title")
-  String readTitleAfterQuery() {
-    SharedEntityManagerCreator.createSharedEntityManager(factory).find(Instants.class, 1L);
-    return cache.get("product:1", ScalarTypes.class).orElseThrow().title;
+  String readTitleWhileHoldingConnection() throws SQLException {
+    try (Connection connection = dataSource.getConnection()) {
+      return cache.get("product:1", ScalarTypes.class).orElseThrow().title;
+    }
   }
 
   @PostMapping("/listener")

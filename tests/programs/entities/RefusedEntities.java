@@ -85,12 +85,8 @@ class OverridingBase extends Priced {}
 }
 
 @Entity @Table(name = "product") class NullableJsonNode extends Identified<Long> {
-  @JdbcTypeCode(SqlTypes.JSON) JsonNode nullableJsonNull;
+  @JdbcTypeCode(SqlTypes.JSON) JsonNode jsonNull;
 }
-
-@Entity @Table(name = "product") class IntervalText extends Identified<Long> { String warranty; }
-
-@Entity @Table(name = "product") class DomainArrayText extends Identified<Long> { List<String> deadlines; }
 
 @Entity @Table(name = "product") class JulianDate extends Identified<Long> { java.util.Date foundedAt; }
 

@@ -70,10 +70,7 @@ class Attributes { public String colorName; public String color_name; public dou
 @Entity @Table(name = "product") class EdgeValues extends Identified<Long> {
   @Enumerated(EnumType.STRING) Grade paddedGrade;
   @JdbcTypeCode(SqlTypes.JSON) @Column(nullable = false) JsonNode jsonNull;
-  @JdbcTypeCode(SqlTypes.JSON) JsonNode undeclaredJsonNull;
-  @JdbcTypeCode(SqlTypes.JSON) JsonNode checkedJson;
-  @JdbcTypeCode(SqlTypes.JSON) List<String> jsonStrings;
-  String timestampText;
+  @JdbcTypeCode(SqlTypes.JSON) JsonNode sqlNull;
 }
 
 @Entity @Table(name = "product") class Instants extends Identified<Long> {

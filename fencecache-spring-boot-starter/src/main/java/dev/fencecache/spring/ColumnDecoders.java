@@ -30,7 +30,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TimeZone;
 import java.util.UUID;
@@ -98,11 +97,9 @@ final class ColumnDecoders {
           SqlTypes.UUID,
           SqlTypes.VARCHAR);
 
-  /** The SQL types whose JSON can differ from JDBC's text. */
+  /** The SQL types whose JSON can be a string other than JDBC's text. */
   private static final Pattern REFORMATTED_COLUMN_TYPE =
-      Pattern.compile(
-          "\\s*(jsonb?|interval|timestamp(tz)?|timetz|tstz(multi)?range|float[48])\\b",
-          Pattern.CASE_INSENSITIVE);
+      Pattern.compile("\\s*(jsonb?|interval|timestamp(tz)?)\\b", Pattern.CASE_INSENSITIVE);
 
   /** Configured like Hibernate's default mapper for JSON columns. */
   private static final ObjectMapper JSON_MAPPER = new ObjectMapper().findAndRegisterModules();
@@ -130,7 +127,9 @@ final class ColumnDecoders {
       }
     }
     Column column = attribute.element().getAnnotation(Column.class);
-    if (column != null && isText(attribute) && isReformatted(column.columnDefinition())) {
+    if (column != null
+        && (type.hasRawClass(String.class) || type.hasRawClass(char[].class))
+        && REFORMATTED_COLUMN_TYPE.matcher(column.columnDefinition()).lookingAt()) {
       throw new IllegalArgumentException(
           "the value lacks the text of columnDefinition=" + column.columnDefinition());
     }
@@ -142,18 +141,6 @@ final class ColumnDecoders {
     return hasElements
         ? createArrayDecoder(type, createScalarDecoder(attribute, type.getContentType()))
         : createScalarDecoder(attribute, type);
-  }
-
-  /** Returns whether Hibernate fills the attribute, or its elements, with the column's text. */
-  static boolean isText(EntityAttribute attribute) {
-    JavaType type = attribute.type();
-    JavaType element = type.isContainerType() ? type.getContentType() : type;
-    return (element.hasRawClass(String.class) || type.hasRawClass(char[].class))
-        && !Objects.equals(findHibernateValue(attribute, "JdbcTypeCode"), SqlTypes.JSON);
-  }
-
-  static boolean isReformatted(String sqlType) {
-    return REFORMATTED_COLUMN_TYPE.matcher(sqlType).lookingAt();
   }
 
   /** Reads the annotation by name, because Hibernate need not be on the class path. */

@@ -34,11 +34,9 @@ final class EntityDeserializer extends JsonDeserializer<Object> {
   static final class Factory extends SimpleDeserializers {
     private final transient ApplicationContext application;
     private final transient AutoAppliedConverters converters;
-    private final transient ColumnCatalog catalog;
 
-    Factory(ApplicationContext application, ColumnCatalog catalog) {
+    Factory(ApplicationContext application) {
       this.application = application;
-      this.catalog = catalog;
       converters = new AutoAppliedConverters(application);
     }
 
@@ -113,7 +111,7 @@ final class EntityDeserializer extends JsonDeserializer<Object> {
   private EntityMapping getMapping() throws NoSuchMethodException {
     EntityMapping current = mapping;
     if (current == null) {
-      current = new EntityMapping(type, factory.application, factory.converters, factory.catalog);
+      current = new EntityMapping(type, factory.application, factory.converters);
       mapping = current;
     }
     return current;

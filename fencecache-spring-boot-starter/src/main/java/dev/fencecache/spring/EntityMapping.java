@@ -49,34 +49,20 @@ final class EntityMapping {
       EntityAttribute attribute,
       String columnName,
       List<String> aliases,
-      ColumnDecoders.Decoder decoder,
-      NullMeaning nullMeaning) {}
-
-  /** A value spells SQL's NULL like JSON's null, for which Hibernate has a {@link NullNode}. */
-  private enum NullMeaning {
-    SQL_NULL,
-    JSON_NULL,
-    AMBIGUOUS
-  }
+      ColumnDecoders.Decoder decoder) {}
 
   private final AutoAppliedConverters converters;
-  private final ColumnCatalog catalog;
   private final @Nullable HibernateEntity hibernateEntity;
   private final ColumnDecoders decoders;
   private final Constructor<?> constructor;
   private final List<Binding> bindings = new ArrayList<>();
   private final Set<String> columnNames;
 
-  EntityMapping(
-      JavaType type,
-      ApplicationContext context,
-      AutoAppliedConverters converters,
-      ColumnCatalog catalog)
+  EntityMapping(JavaType type, ApplicationContext context, AutoAppliedConverters converters)
       throws NoSuchMethodException {
     Class<?> entityClass =
         Objects.requireNonNull(EntityDeserializer.findPersistentClass(type.getRawClass()));
     this.converters = converters;
-    this.catalog = catalog;
     hibernateEntity =
         ClassUtils.isPresent("org.hibernate.SessionFactory", getClass().getClassLoader())
             ? HibernateEntity.find(context, entityClass)
@@ -124,8 +110,7 @@ final class EntityMapping {
             ? (parser, context) -> context.readValue(parser, type)
             : (parser, context) -> createDecoder(attribute).decodeValue(parser, context);
     String name = attribute.name();
-    return new Binding(
-        attribute, toSnakeCase(name), listAliases(name), decoder, NullMeaning.SQL_NULL);
+    return new Binding(attribute, toSnakeCase(name), listAliases(name), decoder);
   }
 
   /** Hibernate does not know the field, so Jackson decodes its value. */
@@ -143,40 +128,7 @@ final class EntityMapping {
     if (attribute.type().getRawClass().isAnnotationPresent(Embeddable.class)) {
       throw new IllegalArgumentException("an embedded type is not supported");
     }
-    Binding binding = createBinding(attribute, createDecoder(attribute), hibernateEntity);
-    if (ColumnDecoders.isText(attribute)) {
-      ColumnCatalog.Definition column = findDefinition(binding);
-      if (column != null && ColumnDecoders.isReformatted(column.typeName())) {
-        throw new IllegalArgumentException(
-            "the value lacks JDBC's text for column_type=%s; use that type's own Java class"
-                .formatted(column.typeName()));
-      }
-    }
-    return attribute.type().hasRawClass(JsonNode.class)
-        ? new Binding(
-            attribute,
-            binding.columnName(),
-            binding.aliases(),
-            binding.decoder(),
-            determineNullMeaning(binding))
-        : binding;
-  }
-
-  private ColumnCatalog.@Nullable Definition findDefinition(Binding binding) {
-    return hibernateEntity == null
-        ? null
-        : hibernateEntity.getColumns(catalog).get(binding.columnName());
-  }
-
-  private NullMeaning determineNullMeaning(Binding binding) {
-    ColumnCatalog.Definition definition = findDefinition(binding);
-    if (definition == null) {
-      Column column = binding.attribute().element().getAnnotation(Column.class);
-      return column == null || column.nullable() ? NullMeaning.AMBIGUOUS : NullMeaning.JSON_NULL;
-    } else if (definition.isNotNull()) {
-      return NullMeaning.JSON_NULL;
-    }
-    return definition.rejectsJsonNull() ? NullMeaning.SQL_NULL : NullMeaning.AMBIGUOUS;
+    return createBinding(attribute, createDecoder(attribute), hibernateEntity);
   }
 
   private static Binding createBinding(
@@ -198,8 +150,7 @@ final class EntityMapping {
         isQuoted(identifier)
             ? identifier.substring(1, identifier.length() - 1)
             : identifier.toLowerCase(Locale.ROOT);
-    return new Binding(
-        attribute, columnName, aliases.stream().distinct().toList(), decoder, NullMeaning.SQL_NULL);
+    return new Binding(attribute, columnName, aliases.stream().distinct().toList(), decoder);
   }
 
   private ColumnDecoders.Decoder createDecoder(EntityAttribute attribute) {
@@ -283,14 +234,13 @@ final class EntityMapping {
     } else if (binding.attribute().type().isPrimitive()) {
       throw new IllegalArgumentException("a primitive type cannot be null");
     }
-    return switch (binding.nullMeaning()) {
-      case SQL_NULL -> null;
-      case JSON_NULL -> NullNode.getInstance();
-      case AMBIGUOUS ->
-          throw new IllegalArgumentException(
-              "null can be SQL's NULL or JSON's null; give the column NOT NULL or CHECK (%s <> 'null'), or use a Map"
-                  .formatted(binding.columnName()));
-    };
+    return isJsonNull(binding.attribute()) ? NullNode.getInstance() : null;
+  }
+
+  /** A value spells SQL's NULL like JSON's null, so only a NOT NULL column proves the latter. */
+  private static boolean isJsonNull(EntityAttribute attribute) {
+    Column column = attribute.element().getAnnotation(Column.class);
+    return attribute.type().hasRawClass(JsonNode.class) && column != null && !column.nullable();
   }
 
   private static IllegalArgumentException describeFailure(

@@ -47,22 +47,19 @@ public final class FenceCacheTemplate {
 
   /** Reads one row or view, as {@code options} require. */
   public <T> Optional<T> get(String key, Class<T> type, ReadOptions options) {
-    return readObject(key, options, decoder.getTypeFactory().constructType(type));
+    return decodeValue(key, readRow(key, options), decoder.getTypeFactory().constructType(type));
   }
 
   /** Reads a list view. */
   public <T> List<T> getList(String key, Class<T> elementType) {
     JavaType type = decoder.getTypeFactory().constructCollectionType(List.class, elementType);
-    return this.<List<T>>readObject(key, ReadOptions.defaults(), type).orElse(List.of());
+    return this.<List<T>>decodeValue(key, readRow(key, ReadOptions.defaults()), type)
+        .orElse(List.of());
   }
 
   /** Reads up to 1,000 keys, and returns those that exist, in order. Fails if any key fails. */
   public <T> Map<String, T> getAll(Collection<String> keys, Class<T> type) {
     List<String> keyList = List.copyOf(keys);
-    return repeatAfterCatalogQuery(() -> readObjects(keyList, type));
-  }
-
-  private <T> Map<String, T> readObjects(List<String> keyList, Class<T> type) {
     Iterator<byte @Nullable []> results =
         readValues(
                 keyList,
@@ -105,21 +102,6 @@ public final class FenceCacheTemplate {
    */
   public void markRequestWriting() {
     sessions.markUserWriting();
-  }
-
-  private <T> Optional<T> readObject(String key, ReadOptions options, JavaType type) {
-    return repeatAfterCatalogQuery(() -> decodeValue(key, readRow(key, options), type));
-  }
-
-  /** A value can exceed the staleness bound while its decoder waits for the database. */
-  private <T> T repeatAfterCatalogQuery(Supplier<T> read) {
-    while (true) {
-      long queryCount = decoder.getQueryCount();
-      T result = read.get();
-      if (decoder.getQueryCount() == queryCount) {
-        return result;
-      }
-    }
   }
 
   private byte @Nullable [] readRow(String key, ReadOptions options) {

@@ -1,20 +1,14 @@
 package dev.fencecache.spring;
 
-import dev.fencecache.client.exception.UnavailableException;
-import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
 import jakarta.persistence.PersistenceException;
 import java.util.Map;
-import org.hibernate.Session;
 import org.hibernate.engine.spi.SessionFactoryImplementor;
-import org.hibernate.engine.spi.SessionImplementor;
 import org.hibernate.metamodel.mapping.SelectableMapping;
 import org.hibernate.persister.entity.EntityPersister;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.BeanFactoryUtils;
 import org.springframework.context.ApplicationContext;
-import org.springframework.orm.jpa.EntityManagerHolder;
-import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /**
  * What the application's Hibernate knows about an entity beyond its annotations: its subclasses,
@@ -22,11 +16,11 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
  */
 final class HibernateEntity {
   private final EntityPersister persister;
-  private final EntityManagerFactory factory;
+  private final Map<String, Object> settings;
 
-  private HibernateEntity(EntityPersister persister, EntityManagerFactory factory) {
+  private HibernateEntity(EntityPersister persister, Map<String, Object> settings) {
     this.persister = persister;
-    this.factory = factory;
+    this.settings = settings;
   }
 
   /** Returns null unless a persistence unit of Hibernate has {@code type}. */
@@ -42,14 +36,14 @@ final class HibernateEntity {
       }
       EntityPersister persister = sessionFactory.getMappingMetamodel().findEntityDescriptor(type);
       if (persister != null) {
-        return new HibernateEntity(persister, factory);
+        return new HibernateEntity(persister, factory.getProperties());
       }
     }
     return null;
   }
 
   Map<String, Object> getSettings() {
-    return factory.getProperties();
+    return settings;
   }
 
   boolean hasSubclasses() {
@@ -58,48 +52,6 @@ final class HibernateEntity {
 
   void requireNoLoadHooks() {
     HibernateLoadHooks.requireNoHooks(persister);
-  }
-
-  /** Returns the columns of the entity's table by name. */
-  Map<String, ColumnCatalog.Definition> getColumns(ColumnCatalog catalog) {
-    String tableName = persister.getMappedTableDetails().getTableName();
-    return catalog.getColumns(factory, tableName, () -> queryColumns(tableName));
-  }
-
-  /**
-   * The calling thread's entity manager can hold the pool's last connection. If it holds none, it
-   * would keep a new one until the request ends.
-   */
-  private Map<String, ColumnCatalog.Definition> queryColumns(String tableName) {
-    try {
-      if (TransactionSynchronizationManager.getResource(factory)
-              instanceof EntityManagerHolder holder
-          && isConnected(holder.getEntityManager())) {
-        return queryColumns(holder.getEntityManager(), tableName);
-      }
-      try (EntityManager manager = factory.createEntityManager()) {
-        return queryColumns(manager, tableName);
-      }
-    } catch (PersistenceException e) {
-      throw new UnavailableException(
-          "the first read of an entity needs the column types of table=%s: %s"
-              .formatted(tableName, e.getMessage()));
-    }
-  }
-
-  private static boolean isConnected(EntityManager manager) {
-    return manager
-        .unwrap(SessionImplementor.class)
-        .getJdbcCoordinator()
-        .getLogicalConnection()
-        .isPhysicallyConnected();
-  }
-
-  private static Map<String, ColumnCatalog.Definition> queryColumns(
-      EntityManager manager, String tableName) {
-    return manager
-        .unwrap(Session.class)
-        .doReturningWork(connection -> ColumnCatalog.queryColumns(connection, tableName));
   }
 
   /** Returns the SQL identifier of the column that holds the attribute's unconverted value. */

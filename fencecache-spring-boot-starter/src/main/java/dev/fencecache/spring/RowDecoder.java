@@ -25,24 +25,18 @@ final class RowDecoder {
       ObjectMapper.findModules();
   private final List<com.fasterxml.jackson.databind.Module> moduleBeans;
   private final SimpleModule entityModule = new SimpleModule();
-  private final ColumnCatalog catalog = new ColumnCatalog();
   private final ObjectMapper defaultMapper;
   private final ConcurrentLruCache<Set<String>, ObjectMapper> mappersByShadowedAliases =
       new ConcurrentLruCache<>(MAX_MAPPER_COUNT, this::createMapper);
 
   RowDecoder(List<com.fasterxml.jackson.databind.Module> moduleBeans, ApplicationContext context) {
-    entityModule.setDeserializers(new EntityDeserializer.Factory(context, catalog));
+    entityModule.setDeserializers(new EntityDeserializer.Factory(context));
     this.moduleBeans = moduleBeans;
     defaultMapper = createMapper(Set.of());
   }
 
   TypeFactory getTypeFactory() {
     return defaultMapper.getTypeFactory();
-  }
-
-  /** Returns a number that rises whenever {@link #decodeValue} has waited for the database. */
-  long getQueryCount() {
-    return catalog.getQueryCount();
   }
 
   <T> Optional<T> decodeValue(byte[] json, JavaType type) throws IOException {
