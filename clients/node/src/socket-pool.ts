@@ -13,8 +13,8 @@ export interface Socket {
   readonly idleTimer: NodeJS.Timeout;
   /** The group that last found it idle. */
   owner: CommandGroup;
-  /** When each pending pipeline was sent, the oldest first. */
-  readonly sentAtMs: number[];
+  /** The pending pipelines, the oldest first. */
+  readonly pipelines: { groupName: string; sentAtMs: number }[];
   /** The number of pending pipelines by group name. */
   readonly pendingCounts: Map<string, number>;
   /** Whether a command got no reply. The gateway may still be running it. */
@@ -41,13 +41,13 @@ export class SocketPool {
     if (isIdle(socket)) {
       socket.owner = group;
     }
-    socket.sentAtMs.push(performance.now());
+    socket.pipelines.push({ groupName: group.name, sentAtMs: performance.now() });
     socket.pendingCounts.set(group.name, (socket.pendingCounts.get(group.name) ?? 0) + 1);
     return socket;
   }
 
   releaseSocket(socket: Socket, { name }: CommandGroup): void {
-    socket.sentAtMs.shift();
+    socket.pipelines.shift();
     const pendingCount = (socket.pendingCounts.get(name) ?? 0) - 1;
     if (pendingCount > 0) {
       socket.pendingCounts.set(name, pendingCount);
@@ -69,7 +69,12 @@ export class SocketPool {
 
   #selectSocket(group: CommandGroup): Socket {
     const busySockets = this.#sockets.filter((socket) => !isIdle(socket));
-    const groupSockets = busySockets.filter(({ pendingCounts }) => pendingCounts.has(group.name));
+    const minSentAtMs = performance.now() - STALL_THRESHOLD_MS;
+    // A group leaves a socket that another group has stalled.
+    const groupSockets = busySockets.filter(
+      ({ pendingCounts, pipelines: [oldest] }) =>
+        pendingCounts.has(group.name) && (oldest.groupName === group.name || oldest.sentAtMs > minSentAtMs),
+    );
     // Half of the sockets are reserved for groups that have none.
     if (groupSockets.length >= (busySockets.length < MAX_SOCKET_COUNT / 2 ? group.maxSocketCount : 1)) {
       return findLeastBusy(groupSockets);
@@ -78,9 +83,8 @@ export class SocketPool {
     if (idleSocket !== undefined) {
       return idleSocket;
     }
-    const minSentAtMs = performance.now() - STALL_THRESHOLD_MS;
     const sharableSockets = busySockets.filter(
-      ({ owner, sentAtMs }) => owner.waitsForPrimary === group.waitsForPrimary && sentAtMs[0] > minSentAtMs,
+      ({ owner, pipelines }) => owner.waitsForPrimary === group.waitsForPrimary && pipelines[0].sentAtMs > minSentAtMs,
     );
     if (new Set(sharableSockets.map(({ owner }) => owner.name)).size >= MAX_OWNER_COUNT) {
       return findLeastBusy(sharableSockets);
@@ -96,7 +100,7 @@ export class SocketPool {
       }
     }, IDLE_TIMEOUT_MS).unref();
     const redis = this.createRedis();
-    const socket: Socket = { redis, idleTimer, owner, sentAtMs: [], pendingCounts: new Map(), hasFailed: false };
+    const socket: Socket = { redis, idleTimer, owner, pipelines: [], pendingCounts: new Map(), hasFailed: false };
     this.#sockets.push(socket);
     return socket;
   }
@@ -109,9 +113,9 @@ export class SocketPool {
 }
 
 function isIdle(socket: Socket): boolean {
-  return socket.sentAtMs.length === 0;
+  return socket.pipelines.length === 0;
 }
 
 function findLeastBusy(sockets: Socket[]): Socket {
-  return sockets.reduce((best, socket) => (socket.sentAtMs.length < best.sentAtMs.length ? socket : best));
+  return sockets.reduce((best, socket) => (socket.pipelines.length < best.pipelines.length ? socket : best));
 }

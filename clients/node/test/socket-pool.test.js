@@ -35,5 +35,19 @@ test("shares no stalled socket, and none between reads and commits", (context) =
 
   state.nowMs = 100;
   assert.ok(!sockets.includes(pool.acquireSocket(createGroup("read"))));
-  assert.equal(pool.acquireSocket(GROUPS[199]), sockets[199]);
+});
+
+test("keeps only the group of the oldest pipeline on a stalled socket", (context) => {
+  const { pool, state } = createPool(context);
+  const sockets = GROUPS.slice(0, 9).map((group) => pool.acquireSocket(group));
+  assert.equal(sockets[8], sockets[0]);
+  assert.equal(pool.acquireSocket(GROUPS[8]), sockets[0]);
+
+  state.nowMs = 100;
+  assert.equal(pool.acquireSocket(GROUPS[0]), sockets[0]);
+  const replacement = pool.acquireSocket(GROUPS[8]);
+  assert.ok(!sockets.includes(replacement));
+
+  state.nowMs = 200;
+  assert.equal(pool.acquireSocket(GROUPS[8]), replacement);
 });
