@@ -36,11 +36,12 @@ def test_interrupted_import_into_store_commits_all_rows_or_none(directory: Path,
     assert read_value(connection, str(ROW_COUNT)) is not None
 
 
+@pytest.mark.parametrize("address", ["192.0.2.1", "127.0.1.1"])
 def test_init_refuses_two_names_of_one_host(
-    directory: Path, cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+    directory: Path, cluster: Cluster, monkeypatch: pytest.MonkeyPatch, address: str
 ) -> None:
     hosts_file = directory / "hosts"
-    hosts_file.write_text("192.0.2.1 a.example alias.example\n192.0.2.2 b.example\n192.0.2.3 c.example\n")
+    hosts_file.write_text(f"{address} a.example alias.example\n192.0.2.2 b.example\n192.0.2.3 c.example\n")
     monkeypatch.setenv("JAVA_TOOL_OPTIONS", f"-Djdk.net.hosts.file={hosts_file}")
     cluster.run_command("init", "--output", directory / "separate", "--hosts=a.example,b.example,c.example")
 

@@ -14,7 +14,7 @@ import java.util.List;
 public final class HostSeparation {
   private HostSeparation() {}
 
-  /** Returns whether the names are equal, or resolve to a common address other than loopback. */
+  /** Returns whether the names are equal, or resolve to a common address. */
   public static boolean isSameHost(String first, String second) {
     return first.equalsIgnoreCase(second)
         || !Collections.disjoint(resolveHost(first), resolveHost(second));
@@ -58,20 +58,18 @@ public final class HostSeparation {
     }
   }
 
-  /** Leaves out loopback addresses, which only a local cluster uses. */
   private static List<InetAddress> resolveHost(String host) {
     try {
-      return List.of(InetAddress.getAllByName(host)).stream()
-          .filter(address -> !address.isLoopbackAddress())
-          .toList();
+      return List.of(InetAddress.getAllByName(host));
     } catch (UnknownHostException e) {
       return List.of();
     }
   }
 
+  /** Leaves out loopback addresses, by which the members of a local cluster can differ. */
   private static boolean isLocalAddress(InetAddress address) {
     try {
-      return NetworkInterface.getByInetAddress(address) != null;
+      return !address.isLoopbackAddress() && NetworkInterface.getByInetAddress(address) != null;
     } catch (SocketException e) {
       return false;
     }
