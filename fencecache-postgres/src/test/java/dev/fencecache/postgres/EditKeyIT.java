@@ -118,6 +118,31 @@ class EditKeyIT extends ListingFixture {
     assertLaterEditSupersedes(FIRST_ROW_EDIT);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"DELETE FROM note WHERE rank = 1", "UPDATE note SET rank = 9 WHERE id = 1"})
+  void refusesTriggerThatRestoresUniqueKeyUnderNewPrimaryKey(String laterEdit) throws SQLException {
+    installAndStart(
+        "\"ranked\": {\"table\": \"note\", \"key\": [\"rank\"], \"columns\": [\"score\"]}",
+        "INSERT INTO note (id, rank, score) VALUES (7, 1, 5) ON CONFLICT (rank) DO UPDATE SET score = 5");
+
+    assertLaterEditSupersedes(laterEdit);
+  }
+
+  @Test
+  void tellsParentsApartIfPartOfPrimaryKeyHasNoHash() throws SQLException {
+    runSql(UNHASHABLE_KEY_MIGRATION);
+    runSql("UPDATE note SET other_id = 1, product_id = 41 + rank");
+    runSql("ALTER TABLE note DROP CONSTRAINT note_pkey, ADD PRIMARY KEY (other_id, id)");
+    installAndStart(CARD_VIEW, "UPDATE note SET score = score + 1 WHERE rank = 1");
+    Permit permit = origin.drawPermit();
+    runSql("UPDATE note SET score = 55 WHERE rank = 2");
+
+    assertThat(origin.runCommit(permit, SELLER_WRITE)).isEqualTo("OK");
+
+    assertLaterEditSupersedes(FIRST_ROW_EDIT);
+  }
+
   @Test
   void usesNewPrimaryKeyAfterInstall() throws SQLException {
     installAndStart(CARD_VIEW, "UPDATE note SET score = 1 WHERE rank = 2");

@@ -14,13 +14,18 @@ final class EditSources {
   private EditSources() {}
 
   /**
-   * Returns a source for each edit key that a write can have. With a primary key there is at most
-   * one, which tells all rows apart. Otherwise each key of a view has one, which its rows share.
+   * Returns a source for each edit key that a write can have. A primary key has one, which tells
+   * all rows apart. Otherwise each key of a view has one, which its rows share.
    *
    * @param tableSource that of the cached table, if it is installed
+   * @param singleRowSources those of views that show one row. Each key has its own edit key, since
+   *     a deleted row can return to it under a new primary key.
    */
   static List<EditSource> listSources(
-      @Nullable Source tableSource, List<Source> viewSources, List<String> primaryKeyNames) {
+      @Nullable Source tableSource,
+      List<Source> viewSources,
+      List<String> primaryKeyNames,
+      List<Source> singleRowSources) {
     if (tableSource != null && tableSource.allColumns()) {
       return List.of();
     }
@@ -46,6 +51,13 @@ final class EditSources {
                   .distinct()
                   .toList(),
               earlier.allColumns() || source.allColumns()));
+    }
+    if (tableSource == null) {
+      for (Source source : singleRowSources) {
+        List<String> keyNames = source.key().names();
+        sourcesByKey.putIfAbsent(
+            keyNames, new EditSource(source.table(), keyNames, keyNames, false));
+      }
     }
     return List.copyOf(sourcesByKey.values());
   }

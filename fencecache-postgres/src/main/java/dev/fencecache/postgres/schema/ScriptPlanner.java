@@ -33,17 +33,20 @@ final class ScriptPlanner {
                         AND (SELECT relhastriggers FROM pg_class WHERE oid = tgrelid)) AS lacks_trigger
       """;
 
-  /** Leaves out the columns whose types have no 64-bit hash function of their own. */
+  /**
+   * Has no names unless each column's type has a 64-bit hash function of its own. The other columns
+   * alone could be equal in all rows, like a tenant's id.
+   */
   private static final String PRIMARY_KEY_QUERY =
       """
-      SELECT ARRAY(
-        SELECT attname::text FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
-          JOIN pg_type t ON t.oid = atttypid JOIN pg_type base ON base.oid = coalesce(nullif(t.typbasetype, 0), t.oid)
-         WHERE conrelid = to_regclass(?) AND contype = 'p' AND (base.typtype = 'e' OR base.oid = 'varchar'::regtype OR EXISTS (
+      SELECT CASE WHEN bool_and(base.typtype = 'e' OR base.oid = 'varchar'::regtype OR EXISTS (
                  SELECT FROM pg_opclass JOIN pg_am am ON am.oid = opcmethod
                    JOIN pg_amproc ON amprocfamily = opcfamily AND amproclefttype = opcintype AND amprocnum = 2
                   WHERE amname = 'hash' AND opcdefault AND opcintype = base.oid))
-         ORDER BY attname) AS names
+             THEN array_agg(attname::text ORDER BY attname) ELSE '{}' END AS names
+        FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+        JOIN pg_type t ON t.oid = atttypid JOIN pg_type base ON base.oid = coalesce(nullif(t.typbasetype, 0), t.oid)
+       WHERE conrelid = to_regclass(?) AND contype = 'p'
       """;
 
   /** The table of the reserved rows may not exist yet. Its columns are listed in their order. */

@@ -54,7 +54,14 @@ final class TriggerFunction {
     LISTING
   }
 
-  private record Use(Kind kind, Definition definition, Source source, int sourceIndex) {}
+  private record Use(Kind kind, Definition definition, Source source, int sourceIndex) {
+    boolean showsSingleRow() {
+      return kind == Kind.VIEW
+          && sourceIndex == 0
+          && definition instanceof CachedView view
+          && !view.list();
+    }
+  }
 
   private final TableName table;
 
@@ -63,7 +70,7 @@ final class TriggerFunction {
 
   private final List<EditSource> editSources;
 
-  /** {@code primaryKeyNames} has the primary key's columns whose types can be hashed, if any. */
+  /** {@code primaryKeyNames} is empty unless the table has a primary key that can be hashed. */
   TriggerFunction(
       TableName table, Collection<Definition> definitions, List<String> primaryKeyNames) {
     this.table = table;
@@ -77,7 +84,12 @@ final class TriggerFunction {
         !uses.isEmpty() && uses.getFirst().kind == Kind.TABLE ? uses.getFirst().source : null;
     List<Source> viewSources =
         uses.stream().filter(use -> use.kind != Kind.TABLE).map(Use::source).toList();
-    editSources = EditSources.listSources(tableSource, viewSources, primaryKeyNames);
+    editSources =
+        EditSources.listSources(
+            tableSource,
+            viewSources,
+            primaryKeyNames,
+            uses.stream().filter(Use::showsSingleRow).map(Use::source).toList());
   }
 
   private static Stream<Use> streamUses(Definition definition) {
