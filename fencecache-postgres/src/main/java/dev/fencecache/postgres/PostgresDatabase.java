@@ -251,8 +251,11 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   @Override
   public @Nullable RequestError findRefusal(List<Key> keys) {
     RequestError error = reader.findRefusal(keys);
+    if (error == null || error.code() == ErrorCode.OVERLOADED || isPrimary()) {
+      return error;
+    }
     // The primary may already have the repair.
-    return error == null || isPrimary() ? error : RequestError.of(ErrorCode.BEHIND, error.detail());
+    return RequestError.of(ErrorCode.BEHIND, error.detail());
   }
 
   @Override

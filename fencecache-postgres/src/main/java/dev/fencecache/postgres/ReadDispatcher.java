@@ -388,7 +388,7 @@ final class ReadDispatcher {
     /**
      * Returns the error for a new read that this full queue refuses. The primary's {@code
      * OVERLOADED} makes a client refuse its reads of other tables too. A standby's only sends them
-     * elsewhere, and for a shorter time than {@code UNAVAILABLE} does.
+     * to other standbys, whereas the reads of a locked table go to the primary.
      */
     RequestError classifyRefusal(boolean isPrimary) {
       boolean isOverloaded =
