@@ -62,7 +62,7 @@ final class StreamMessageCodec {
     out.writeLong(batch.historyId())
         .writeLong(batch.after())
         .writeLong(batch.completeThrough())
-        .writeList(batch.records(), DataCodec::writeRecord);
+        .writeObject(batch.records(), EncodedRecords::writeRecords);
   }
 
   private static OutboxBatch readBatch(WireReader in) {

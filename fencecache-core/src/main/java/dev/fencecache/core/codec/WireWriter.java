@@ -74,6 +74,11 @@ public final class WireWriter {
     return this;
   }
 
+  /** Appends the output of another writer. */
+  void writeEncoded(byte[] bytes) {
+    buffer.writeBytes(bytes);
+  }
+
   public WireWriter writeString(String text) {
     return writeBytes(text.getBytes(StandardCharsets.UTF_8));
   }

@@ -41,6 +41,7 @@ final class OutboxFeed {
   private final BooleanSupplier commitsPending;
   private final int maxBatchRecordCount;
   private final Map<Subscription, Poll> polls = new HashMap<>();
+  private final AuditBatchCache auditBatches = new AuditBatchCache();
 
   /** The next read of a subscription that has caught up. */
   private record Poll(Reader reader, Timer timer) {}
@@ -114,6 +115,7 @@ final class OutboxFeed {
   void resetHistory(RequestError error) {
     table.failAllSubscriptions(error);
     throttle.resetCeiling();
+    auditBatches.clear();
   }
 
   /** The read loop of one subscription. */
@@ -146,12 +148,21 @@ final class OutboxFeed {
         return;
       }
       long head = database.getState().position();
-      if (subscription.isWritable()
-          && (head > cursor.position() || subscription.isIdleBatchDue())) {
-        database.readOutbox(
-            cursor, recordLimit, Callback.of(batch -> sendBatch(batch, head), this::handleFailure));
-      } else {
+      if (!subscription.isWritable()
+          || (head <= cursor.position() && !subscription.isIdleBatchDue())) {
         schedulePoll();
+        return;
+      }
+      OutboxBatch cached = throttled ? null : auditBatches.findBatch(cursor);
+      if (cached != null) {
+        sendBatch(cached, head);
+      } else {
+        database.readOutbox(
+            cursor,
+            recordLimit,
+            Callback.of(
+                batch -> sendBatch(throttled ? batch : auditBatches.addBatch(batch), head),
+                this::handleFailure));
       }
     }
 
@@ -170,7 +181,9 @@ final class OutboxFeed {
       if (advanced || subscription.isIdleBatchDue()) {
         cursor = new LogPosition(prefix.historyId(), prefix.completeThrough());
         subscription.sendBatch(selectSlots(prefix));
-        batchListener.accept(prefix);
+        if (throttled) {
+          batchListener.accept(prefix);
+        }
       }
       if (prefix.completeThrough() < batch.completeThrough()) {
         // Avoids reading a full batch again and again only to discard most of it.
