@@ -141,6 +141,15 @@ def test_aggregates_embed_like_its_related_manager(shelves: list[Shelf], view: A
     assert describe_items(view.get(pk=shelves[0].pk).items) == describe_items(shelves[0].items.filter(**where))
 
 
+def test_keeps_order_of_embed_if_groups_have_primary_key(shelves: list[Shelf]) -> None:
+    def list_rows(items: Any) -> list[Any]:
+        counted = items.annotate(row_count=Count("shelf__items"))
+        return [list(counted.values_list("label", "row_count")), list(items.values_list("pk", "flag").distinct())]
+
+    expected = list_rows(shelves[0].items.filter(score__gt=0).order_by("-score", "pk"))
+    assert list_rows(ShelfPage.get(pk=shelves[0].pk).items) == expected
+
+
 def test_matches_no_row_for_argument_that_field_cannot_parse() -> None:
     assert [KEYED[0].get(shelf=argument) for argument in ["x", object()]] == [[], []]
 

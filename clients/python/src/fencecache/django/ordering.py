@@ -3,7 +3,7 @@
 from typing import Any
 
 from django.db.models import F, OrderBy
-from django.db.models.expressions import Ref
+from django.db.models.expressions import Col
 
 
 class RowOrderBy(OrderBy):  # type: ignore[misc]
@@ -13,12 +13,21 @@ class RowOrderBy(OrderBy):  # type: ignore[misc]
         return []
 
     def as_sql(self, compiler: Any, connection: Any, **options: Any) -> Any:
-        query = compiler.query
-        merges_rows = isinstance(query.group_by, tuple) or (query.distinct and not query.default_cols)
-        # A Ref denotes a selected column.
-        if merges_rows and not isinstance(self.expression, Ref):
+        # A selected column is a Ref instead.
+        if isinstance(self.expression, Col) and can_merge_rows(compiler.query, self.expression.alias):
             return "NULL::integer ASC", []
         return super().as_sql(compiler, connection, **options)
+
+
+def can_merge_rows(query: Any, table_alias: str) -> bool:
+    """Returns whether GROUP BY or DISTINCT lacks the table's primary key."""
+    def lacks_primary_key(columns: Any) -> bool:
+        return not any(
+            isinstance(column, Col) and column.alias == table_alias and column.target.primary_key for column in columns)
+
+    return bool(
+        (isinstance(query.group_by, tuple) and lacks_primary_key(query.group_by))
+        or (query.distinct and not query.default_cols and lacks_primary_key(query.select)))
 
 
 def create_ordering(paths: list[str]) -> list[RowOrderBy]:
