@@ -32,6 +32,12 @@ final class OutboxFeed {
   private static final long RETRY_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
   private static final int MIN_THROTTLED_RECORD_COUNT = 64;
 
+  /**
+   * A relay's batches in one iteration of the event loop. One iteration can add several positions
+   * of many records, so with one batch a relay would fall behind whenever iterations are long.
+   */
+  private static final int MAX_BURST_BATCH_COUNT = 8;
+
   private final NodeContext context;
   private final Database database;
   private final RequestGate gate;
@@ -124,6 +130,7 @@ final class OutboxFeed {
     private final boolean throttled;
     private LogPosition cursor;
     private int recordLimit = maxBatchRecordCount;
+    private int burstBatchCount;
 
     Reader(Subscription subscription, LogPosition start) {
       this.subscription = subscription;
@@ -185,17 +192,34 @@ final class OutboxFeed {
           batchListener.accept(prefix);
         }
       }
+      recordLimit = Math.min(maxBatchRecordCount, 2 * recordLimit);
       if (prefix.completeThrough() < batch.completeThrough()) {
         // Avoids reading a full batch again and again only to discard most of it.
-        recordLimit = Math.max(MIN_THROTTLED_RECORD_COUNT, prefix.records().size());
+        recordLimit =
+            Math.min(
+                maxBatchRecordCount,
+                2 * Math.max(MIN_THROTTLED_RECORD_COUNT, prefix.records().size()));
         context.schedule(RETRY_INTERVAL_NANOS, this::readBatch);
       } else if (advanced && cursor.position() < head) {
-        // At full speed, a large backlog would occupy the event loop that commits wait for.
-        context.schedule(commitsPending.getAsBoolean() ? POLL_INTERVAL_NANOS : 0, this::readBatch);
+        continueBacklog();
       } else {
         schedulePoll();
       }
-      recordLimit = Math.min(maxBatchRecordCount, 2 * recordLimit);
+    }
+
+    private void continueBacklog() {
+      if (commitsPending.getAsBoolean()) {
+        // At full speed, a large backlog would occupy the event loop that commits wait for.
+        context.schedule(POLL_INTERVAL_NANOS, this::readBatch);
+      } else if (throttled
+          && subscription.getRequest().slots().size() == Key.SLOT_COUNT
+          && burstBatchCount + 1 < MAX_BURST_BATCH_COUNT) {
+        burstBatchCount++;
+        readBatch();
+        burstBatchCount--;
+      } else {
+        context.schedule(0, this::readBatch);
+      }
     }
 
     private OutboxBatch selectSlots(OutboxBatch batch) {

@@ -488,6 +488,21 @@ class OriginTest {
   }
 
   @Test
+  void sendsBacklogToRelayBeforeEarlierAudit() {
+    var start = cluster.group.getHead();
+    IntStream.range(0, 6 * OriginSettings.DEFAULTS.maxBatchRecordCount())
+        .forEach(index -> cluster.commitRow("product:" + index));
+
+    primary.send(new StreamMessage.Subscribe(1, SlotSet.ALL, start, /* audit= */ true));
+    primary.send(new StreamMessage.Subscribe(2, SlotSet.ALL, start, /* audit= */ false));
+    cluster.runMillis(8);
+
+    List<StreamMessage.StreamBatch> batches = primary.getMessages(StreamMessage.StreamBatch.class);
+    assertThat(batches).hasSize(12);
+    assertThat(batches.subList(10, 12)).allMatch(batch -> batch.callId() == 1);
+  }
+
+  @Test
   void publishesValidMemberListToRelayWatchersAndOtherOrigins() {
     cluster.startRelays();
     RecordingPeer watcher = cluster.connectPeer("relay-1");
