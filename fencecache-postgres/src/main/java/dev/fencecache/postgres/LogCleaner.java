@@ -20,6 +20,8 @@ import org.slf4j.LoggerFactory;
 final class LogCleaner {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogCleaner.class);
 
+  private static final String LOCK_TIMEOUT = "200ms";
+
   /** A restored dump has the history's id too, and must stay unchanged until its first round. */
   private static final String IS_SAME_DATABASE =
       "database_identity = fencecache.get_database_identity()";
@@ -36,9 +38,9 @@ final class LogCleaner {
           """
               .formatted(IS_SAME_DATABASE));
   private static final String TRUNCATE_SQL =
-      wrapStatement(
+      wrapSummaryStatement(
           "SELECT * FROM fencecache.truncate_log(least(?, fencecache.get_cleanup_page_size()))");
-  private static final String FOLD_SQL = wrapStatement("SELECT fencecache.fold_writes(?)");
+  private static final String FOLD_SQL = wrapSummaryStatement("SELECT fencecache.fold_writes(?)");
   private static final String EXPIRE_SQL =
       wrapStatement("SELECT fencecache.delete_expired_requests(50000) AS has_more");
   private static final String PERMIT_FLOOR_SQL =
@@ -179,8 +181,22 @@ final class LogCleaner {
     }
   }
 
+  /**
+   * A fold and a chunk must outwait each other, and a chunk takes a second, or more on a saturated
+   * server. The transaction holds no table's lock during that wait, so it delays no installer.
+   */
+  private static String wrapSummaryStatement(String statement) {
+    return wrapStatement(
+        "SET LOCAL lock_timeout = '5s'; SELECT fencecache.lock_summaries();"
+            + (" SET LOCAL lock_timeout = '" + LOCK_TIMEOUT + "'; ")
+            + statement);
+  }
+
   private static String wrapStatement(String statement) {
     return Sql.wrapInTransaction(
-        statement, "lock_timeout=200ms", "synchronous_commit=off", "fencecache.is_own_write=on");
+        statement,
+        "lock_timeout=" + LOCK_TIMEOUT,
+        "synchronous_commit=off",
+        "fencecache.is_own_write=on");
   }
 }

@@ -393,8 +393,7 @@ final class ReadDispatcher {
     RequestError classifyRefusal(boolean isPrimary) {
       boolean isOverloaded =
           isPrimary
-              ? !overloadDetector.hasFastTable()
-                  && overloadDetector.recordRefusal()
+              ? !overloadDetector.hasFastTable() && overloadDetector.recordRefusal()
               : state != TableState.LOCKED;
       return isOverloaded ? OVERLOAD_ERROR : tableError;
     }
