@@ -45,7 +45,7 @@ Three JVMs per vCPU, 4,000 keys/s each from second 15 or 16. Rows of one series 
 | 1 | 2 to 6 fixed | 32.4 | 35 | 8 of 8 |
 | 1 | + the warm-up's 3 s count from the first probe, in the background | 19.7 | 45 | 7 of 8 |
 | 2 | Before | 28.7 | 43 | 7 of 8 |
-| 2 | **All: the warm-up also survives failed calls, and finishes its rounds** | 8.2 | 74 | 1 of 8 |
+| 2 | All: the warm-up also survives failed calls, and finishes its rounds | 8.2 | 74 | 1 of 8 |
 | 2 | All but 6 | 7.3 | 73 | 1 of 8 |
 
 The one client that still failed was ready only 1 s before its traffic. With traffic from second 10, before most were ready, fixing 2 to 5 and the first step of 1 took failures from 74% to 67%, and bypasses from up to 5,200 per client to none. Fixes 2 to 5 were not measured apart from each other. The watchdog's, in one run of the runner, showed no gain.
@@ -53,6 +53,12 @@ The one client that still failed was ready only 1 s before its traffic. With tra
 **The longer queue** (6) matters for a client that was just warm enough. In nine pairs of such clients, the bound of 250 ms refused 2% to 5% of the reads in five, and half of the timeout refused none. In a lasting overload the two failed 23.8% and 25.3% in one series, and 68.2% and 66.5% in another, and the longer queue had 2 to 3 points fewer reads within 10 ms. A quarter of the timeout was like the short bound there.
 
 **Wrong guess: that the longer queue alone would help.** It first looked like a gain of two thirds in one run of the runner. In pairs it failed 21% to 43% against 12% to 32%, because of 3: every accepted read was sent, and answered too late.
+
+## Reverted
+
+Changes 1 to 4 remain. That combination was not measured by itself; the nearest row is "All but 6".
+
+**The longer queue (6, 1fd08d23).** A tester of the client saturated the event loop with a job whose reads had a timeout of 30 s. The job then kept the backlog above half of the default timeout, so none of the client's other reads succeeded, against 18% to 20% with the bound of 250 ms. With equal timeouts, accepted reads took a median of 2.8 s of their 3 s instead of 1.2 s, and more of them timed out. A longer bound for all calls would avoid the starvation, but not the timeouts, and it would still loosen a documented limit. The bound is 250 ms again, at the cost of the 2% to 5% above. Test: `OperationSchedulerTest.refusesCallsWithALongTimeoutBehindTheSameBacklog`.
 
 ## The whole workload
 

@@ -93,7 +93,7 @@ Two of the three pairs are equal in an overload, and the first is worse without 
 | Start the newest reads first once the loop is 5 ms behind | 67.5% on time against 72.7% at 3.6 million, and 15% against 11% at 5.4 million (a quarter of the load on 8 cores, single runs) |
 | A default bound of 4,096 | 54% and 5% in the same runs |
 | Repeat no call to a node that is replying and no slower than the others | The simulated collapse came later and was deeper: a seventh of the capacity after 9 s, and no recovery in the next 5 |
-| Tolerate unstarted operations for a quarter of the timeout instead of 250 ms | Not kept. It changes a released limit to avoid 0.4% of refusals in an extreme case. [Half of the timeout](cold-clients.md) was adopted later. |
+| Tolerate unstarted operations for a quarter of the timeout instead of 250 ms | Not kept. It changes a released limit to avoid 0.4% of refusals in an extreme case. [Half of the timeout](cold-clients.md) was tried later, and reverted. |
 
 What could serve both cases is a signal from the node, which knows whether requests wait in its own sockets, and a window per node that holds the excess in the client. It was not built.
 

@@ -223,14 +223,9 @@ class ReadTest {
 
   @Test
   void refusesNewReadsWhileEventLoopIsSaturatedAndFinishesAcceptedOnes() {
-    assertThat(cluster.awaitFailure(readBehindBacklog(1550)))
+    assertThat(cluster.awaitFailure(readBehindBacklog(300)))
         .isInstanceOf(OverloadedException.class);
     assertThat(cluster.readText(client, "a")).isEqualTo("old");
-  }
-
-  @Test
-  void acceptsNewReadsBehindBacklogOfUnderHalfTheTimeout() {
-    assertThat(cluster.awaitResult(readBehindBacklog(1450)).getVersion()).isEqualTo(firstVersion);
   }
 
   @Test

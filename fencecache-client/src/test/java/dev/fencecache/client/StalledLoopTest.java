@@ -92,31 +92,6 @@ class StalledLoopTest {
     assertThat(readAfterStall(client, ReadOptions.defaults())).isEqualTo(secondVersion);
   }
 
-  @Test
-  void answersBatchBehindOldBacklogFromNearCacheAndCacheNodes() {
-    FenceCacheClient client = cluster.startClient(FenceCacheClient.builder());
-    cluster.readText(client, "a");
-    long otherVersion = cluster.database.putRow("b", "other");
-    cluster.advanceMillis(1000);
-    var backlog = IntStream.range(0, 2000).mapToObj(index -> client.getAsync("c")).toList();
-    var singleRead = new CompletableFuture<Boolean>();
-    var batchRead = new CompletableFuture<CompletableFuture<List<KeyResult>>>();
-    findClientProcess()
-        .execute(
-            () -> {
-              singleRead.complete(client.getAsync("a").isDone());
-              batchRead.complete(client.getAllAsync(List.of("a", "b", "a")));
-            });
-
-    stallLoop(300);
-
-    assertThat(cluster.awaitResult(singleRead)).isTrue();
-    assertThat(cluster.awaitResult(cluster.awaitResult(batchRead)))
-        .extracting(result -> result.getResult().getVersion())
-        .containsExactly(firstVersion, otherVersion, firstVersion);
-    backlog.forEach(cluster::awaitResult);
-  }
-
   /** Returns the version of a read that waits 300 ms for the event loop. */
   private long readAfterStall(FenceCacheClient client, ReadOptions options) {
     findClientProcess().pause();

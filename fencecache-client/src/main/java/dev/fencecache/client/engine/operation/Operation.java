@@ -92,7 +92,7 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
     if (nowNanos - getDeadlineNanos() >= 0) {
       waitReason =
           "the call waited behind earlier commands, or the client's event loop was blocked or paused";
-    } else if (nowNanos - startedAtNanos <= SubmissionQueue.MAX_NORMAL_WAIT_NANOS
+    } else if (nowNanos - startedAtNanos <= OperationScheduler.MAX_BACKLOG_NANOS
         || !tryAnswerLocally(/* started= */ true)) {
       resume();
     }

@@ -29,6 +29,9 @@ public final class OperationScheduler {
   private static final int MIN_PIPELINED_COUNT = 32;
   private static final int REPLIES_PER_QUEUE_CHECK = 8;
 
+  /** After this long in the queue, an answer from the near cache is preferred to a newer one. */
+  static final long MAX_BACKLOG_NANOS = Duration.ofMillis(250).toNanos();
+
   public final SubmissionQueue queue;
   final NodeContext context;
   public final DeadlineQueue deadlines;
@@ -226,8 +229,9 @@ public final class OperationScheduler {
         context.schedule(0, this::startChunk);
         chunkScheduled = true;
       }
-      queue.setBacklogNanos(
-          oldest == null ? 0 : deadlines.clock.readNanos() - oldest.startedAtNanos);
+      queue.setSaturated(
+          oldest != null
+              && deadlines.clock.readNanos() - oldest.startedAtNanos > MAX_BACKLOG_NANOS);
     }
   }
 }

@@ -20,10 +20,6 @@ import org.jspecify.annotations.Nullable;
 public final class SubmissionQueue {
   static final String CLOSED_MESSAGE = "the client is closed";
   private static final String SATURATED_MESSAGE = "the client's event loop is saturated";
-
-  /** After this long in the queue, an answer from the near cache is preferred to a newer one. */
-  static final long MAX_NORMAL_WAIT_NANOS = Duration.ofMillis(250).toNanos();
-
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
   private final String limitMessage;
@@ -33,7 +29,7 @@ public final class SubmissionQueue {
   private final List<Operation> operations = new ArrayList<>();
   private final AtomicLong finishedWeight = new AtomicLong();
   private final AtomicBoolean wakeUpPending = new AtomicBoolean();
-  private volatile long backlogNanos;
+  private volatile boolean saturated;
   private volatile BooleanSupplier callerMayWait = () -> false;
   private volatile long minDelayedTimeoutNanos;
   private volatile boolean polled;
@@ -49,28 +45,11 @@ public final class SubmissionQueue {
     this.wakeUp = wakeUp;
   }
 
-  /** The operations of {@code batch} that end inside this call do so before any other starts. */
+  /** Either all of {@code batch} start on the event loop, or all end on one thread. */
   public void submit(List<? extends Operation> batch) {
-    if (backlogNanos <= MAX_NORMAL_WAIT_NANOS) {
-      enqueueOperations(batch);
-      return;
-    }
-    var unanswered = new ArrayList<Operation>();
-    for (Operation operation : batch) {
-      if (!operation.tryAnswerLocally(/* started= */ false)) {
-        unanswered.add(operation);
-      }
-    }
-    if (!unanswered.isEmpty()) {
-      enqueueOperations(unanswered);
-    }
-  }
-
-  private void enqueueOperations(List<? extends Operation> batch) {
     String refusal = tryAddOperations(batch);
     if (refusal == null) {
-      boolean delayable =
-          callerMayWait.getAsBoolean() && haveTimeouts(batch, minDelayedTimeoutNanos);
+      boolean delayable = callerMayWait.getAsBoolean() && haveLongTimeouts(batch);
       if (delayable) {
         delayableCallCount.incrementAndGet();
       }
@@ -124,7 +103,6 @@ public final class SubmissionQueue {
     var remaining = new ArrayList<Operation>();
     synchronized (this) {
       closed = true;
-      backlogNanos = 0;
       moveOperations(remaining);
     }
     submit(remaining);
@@ -148,11 +126,9 @@ public final class SubmissionQueue {
     finishedWeight.lazySet(finishedWeight.get() + weight);
   }
 
-  /** Sets how long the oldest operation that the event loop has not started has waited. */
-  void setBacklogNanos(long nanos) {
-    if (backlogNanos != nanos) {
-      backlogNanos = nanos;
-    }
+  /** While the event loop is saturated, new operations are refused. */
+  void setSaturated(boolean saturated) {
+    this.saturated = saturated;
   }
 
   /** Returns null, or the reason why {@code batch} is refused. */
@@ -164,7 +140,7 @@ public final class SubmissionQueue {
     long unfinishedWeight = submittedWeight - finishedWeight.get();
     if (closed) {
       return CLOSED_MESSAGE;
-    } else if (isSaturatedFor(batch)) {
+    } else if (saturated) {
       return SATURATED_MESSAGE;
     } else if (unfinishedWeight > 0 && unfinishedWeight + weight > maxWeight) {
       // A batch that exceeds maxWeight by itself could otherwise never start.
@@ -175,15 +151,9 @@ public final class SubmissionQueue {
     return null;
   }
 
-  /** An accepted operation can expect to have half of its timeout left when it starts. */
-  private boolean isSaturatedFor(List<? extends Operation> batch) {
-    long waitNanos = backlogNanos;
-    return waitNanos > MAX_NORMAL_WAIT_NANOS && !haveTimeouts(batch, 2 * waitNanos);
-  }
-
-  private static boolean haveTimeouts(List<? extends Operation> batch, long minTimeoutNanos) {
+  private boolean haveLongTimeouts(List<? extends Operation> batch) {
     for (Operation operation : batch) {
-      if (operation.getDeadlineNanos() - operation.startedAtNanos < minTimeoutNanos) {
+      if (operation.getDeadlineNanos() - operation.startedAtNanos < minDelayedTimeoutNanos) {
         return false;
       }
     }

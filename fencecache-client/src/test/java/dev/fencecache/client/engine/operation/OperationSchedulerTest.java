@@ -142,11 +142,16 @@ class OperationSchedulerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"400, 240, false", "400, 300, true", "1000, 450, false", "1000, 550, true"})
-  void refusesCallsBehindAnOldBacklog(int timeoutMillis, int ageMillis, boolean expectedRefusal) {
-    timeoutNanos = Duration.ofMillis(timeoutMillis).toNanos();
-
+  @CsvSource({"100, false", "300, true"})
+  void refusesCallsBehindAnOldBacklog(int ageMillis, boolean expectedRefusal) {
     assertThat(isRefusedBehindBacklog(Duration.ofMillis(ageMillis))).isEqualTo(expectedRefusal);
+  }
+
+  @Test
+  void refusesCallsWithALongTimeoutBehindTheSameBacklog() {
+    timeoutNanos = Duration.ofSeconds(30).toNanos();
+
+    assertThat(isRefusedBehindBacklog(Duration.ofMillis(300))).isTrue();
   }
 
   @Test
