@@ -29,13 +29,14 @@ Pings were 10 a second, and hedges 5. The client's loop spent 21% in `send`, hal
 | Change | Its own effect |
 |---|---|
 | A poll is an entry of the deadline queue. | The 290 deadline timers had fired for calls that were already answered. A prototype that aligned them with the polls saved 7% of the switches and 3% of the loop. On a saturated machine, where timers share wake-ups anyway, the final change saved at most 1%. |
-| With zones, an owner's first lease of a key without a recent write is deferrable, beyond 10 a second. | 3% of the clients' loops, 3% of the nodes' and 8% of the clients' switches. For reads that all miss, a simulated client sends 1.11 packets to nodes per read instead of 2.09. A burst on such a key costs two database reads. |
 | A node reuses a zone filter for 1 s. | With four clients in a zone and a node's real entry count, filters took 11.6 and 11.8 ms a second before, and 3.8 and 4.2 after. The added age of a filter should misroute about 1% of the reads of zone copies; that was not measured. |
 | The end of a node's warm-up changes no branch. | Three clients had 19 deoptimizations in `WarmUp`, most of them when the nodes were 90 s old. With cached bounds, twelve had 3, all at one rare branch, which was then removed. The compiler time saved was not measured. |
 
-By extrapolation the first three save about 0.25 cores of the whole sale. No run at that size measured it.
+By extrapolation the first two and the deferred first fills below saved about 0.25 cores of the whole sale. No run at that size measured it, and what remains without the fills is less.
 
 ## Not kept
+
+**Deferred first fills (33ef1ece, reverted).** With zones, an owner's first lease of a key without a recent write was deferrable, beyond 10 a second. That saved 3% of the clients' loops, 3% of the nodes' and 8% of the clients' switches. For reads that all miss, a simulated client sent 1.11 packets to nodes per read instead of 2.09. But a deferrable lease makes no other reader wait. A tester of the client had six clients read the same 6,000 cold keys, and counted 1.85 database reads per key instead of 1.03. The database is the scarcer resource, above all while the cache is cold. Test: `ZonedMissTest`.
 
 | Option | Client's loop, of 191 ms | Node's loop, of 76 ms | Why not |
 |---|---|---|---|
@@ -56,7 +57,7 @@ The first profile also showed 8% in regular expressions. That was the census its
 
 Both client libraries ran side by side against one cluster, three times for 14 s per row. Median µs of the caller and the event loop per key of 1 KiB:
 
-| | ea6ee852 | With the fixes and the changes above |
+| | ea6ee852 | With the fixes, the changes above and 33ef1ece |
 |---|---|---|
 | Near hit | 0.27, 0.28, 0.25 | 0.30, 0.27, 0.28 |
 | `getAll` of 16 near hits | 0.20, 0.19, 0.14 | 0.18, 0.16, 0.15 |

@@ -76,14 +76,7 @@ class ZoneTest {
                 sent.type() == CacheMessage.Get.class
                     || sent.type() == CacheMessage.SignedGet.class);
     scenario.generateReads(300, 3, () -> Key.of("item:" + index.incrementAndGet()));
-    // The fills of the generated reads can still be waiting for a packet.
-    List<String> remoteMessages =
-        recordCrossZoneMessages(
-            scenario,
-            message ->
-                message instanceof CacheMessage.Fill fill
-                    ? keys.contains(fill.key())
-                    : message instanceof CacheMessage);
+    List<String> remoteMessages = recordCrossZoneMessages(scenario, CacheMessage.class::isInstance);
     readEachKey(scenario, scenario.reader, keys);
 
     // Without filters, two thirds of the keys would take a second request.

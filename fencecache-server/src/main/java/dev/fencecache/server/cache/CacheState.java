@@ -232,14 +232,9 @@ final class CacheState implements FeedSource {
     }
   }
 
-  /** Returns whether the node remembers a write to {@code key}, which would explain its miss. */
-  boolean hasRecentWrite(Key key) {
-    return getFence(key) > getFenceFloor(key.getSlot());
-  }
-
-  /** Returns whether new entries evict others. */
-  boolean isFull() {
-    return entries.isFull();
+  /** Returns whether a miss of {@code key} is probably due to eviction, and not to a write. */
+  boolean isCapacityMiss(Key key) {
+    return entries.isFull() && getFence(key) <= getFenceFloor(key.getSlot());
   }
 
   /**

@@ -6,7 +6,6 @@ import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SlotSet;
-import dev.fencecache.core.flow.TokenBucket;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.metrics.Counter;
@@ -33,8 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An evicted key rarely has a second reader soon, so its first lease is deferrable and covers no
  * one. A burst of readers then costs two database reads instead of one. The same holds for a key
- * that is filled from another zone, where the second read costs the database nothing. With zones,
- * it also holds for any key without a recent write while such misses are frequent.
+ * that is filled from another zone, where the second read costs the database nothing.
  */
 final class LeaseTable {
   private static final int MAX_LEASES_PER_KEY = 4;
@@ -46,10 +44,6 @@ final class LeaseTable {
   private static final long MAX_OVERLOADED_WAIT_NANOS = Duration.ofMillis(20).toNanos();
   private static final long MAX_FAILED_WAIT_NANOS = Duration.ofMillis(250).toNanos();
 
-  // Up to this rate, the fill of a key without a recent write gets its own packet.
-  private static final int MAX_URGENT_FIRST_FILLS_PER_SECOND = 10;
-  private static final int URGENT_FIRST_FILL_BURST_COUNT = 200;
-
   private static final RequestError FULL_ERROR =
       new RequestError(ErrorCode.OVERLOADED, "max_lease_count is reached", 50, null, null);
   private static final RequestError WAIT_TIMEOUT_ERROR =
@@ -59,7 +53,6 @@ final class LeaseTable {
   private final CacheState state;
   private final Signer signer;
   private final TransferSchedule transfers;
-  private final TokenBucket urgentFirstFills;
   private final int maxLeaseCount;
   private final long timeoutNanos;
   private final Map<Key, KeyLeases> leasesByKey = new LinkedHashMap<>();
@@ -72,7 +65,6 @@ final class LeaseTable {
   private final Counter coalescedCounter;
   private final Counter refusedCounter;
   private SlotSet sourcedSlots = SlotSet.of();
-  private boolean zoned;
   private long nextLeaseId;
   private int leaseCount;
   private int waiterCount;
@@ -110,9 +102,6 @@ final class LeaseTable {
     this.state = state;
     this.signer = signer;
     this.transfers = transfers;
-    urgentFirstFills =
-        new TokenBucket(
-            context.getClock(), MAX_URGENT_FIRST_FILLS_PER_SECOND, URGENT_FIRST_FILL_BURST_COUNT);
     maxLeaseCount = settings.maxLeaseCount();
     timeoutNanos = settings.leaseTimeout().toNanos();
     // A late fill for a lease of an earlier process must not end an unrelated lease.
@@ -127,7 +116,6 @@ final class LeaseTable {
   }
 
   void updatePlacement(Placement placement) {
-    zoned = placement.isZoned();
     sourcedSlots = placement.findSourcedSlots(context.getNodeId());
   }
 
@@ -336,7 +324,11 @@ final class LeaseTable {
       boolean behind = appliedPosition < waiter.floor();
       long floor = behind ? Math.max(waiter.floor(), state.getFence(key)) : state.getFence(key);
       long promisedThrough = Math.max(floor, appliedPosition);
-      boolean deferrable = !behind && leases.isEmpty() && waiters.isEmpty() && mayDeferFirstFill();
+      boolean deferrable =
+          !behind
+              && leases.isEmpty()
+              && waiters.isEmpty()
+              && (sourcedSlots.contains(key.getSlot()) || state.isCapacityMiss(key));
       var lease =
           new Lease(
               nextLeaseId++, waiter.connection(), floor, promisedThrough, nowNanos, deferrable);
@@ -352,15 +344,6 @@ final class LeaseTable {
       return true;
     }
 
-    /**
-     * Without zones, a deferred fill skips the second copy, for which only a full node lacks room.
-     */
-    private boolean mayDeferFirstFill() {
-      return sourcedSlots.contains(key.getSlot())
-          || (!state.hasRecentWrite(key)
-              && (state.isFull() || (zoned && !urgentFirstFills.tryAcquire(1))));
-    }
-
     private boolean isCovered(Waiter waiter, long nowNanos) {
       for (Lease lease : leases) {
         if (!lease.deferrable()
@@ -374,9 +357,6 @@ final class LeaseTable {
     }
 
     void answerWaiters(Answer answer) {
-      if (waiters.isEmpty()) {
-        return;
-      }
       answerWaiters(
           answer, waiter -> answer.validThrough() >= Math.max(waiter.floor(), waiter.fence()));
       // A read of the entry copies its value, so all waiters share one.

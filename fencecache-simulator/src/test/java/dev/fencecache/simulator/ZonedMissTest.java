@@ -15,7 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Each of three zones has two cache nodes, and clients that miss 3,000 new keys a second. */
-class DeferredFillTest {
+class ZonedMissTest {
   private static final int READS_PER_SECOND = 3000;
 
   private final Scenario scenario =
@@ -33,24 +33,13 @@ class DeferredFillTest {
   }
 
   @Test
-  void sendsFillsInThePacketsOfLaterRequests() {
-    var meter = new TrafficMeter(scenario.cluster);
-
-    readNewKeys(1);
-
-    long packetCount = meter.countPackets(sent -> sent.isFromClient() && sent.isToCacheNode());
-    assertThat(packetCount).isBetween((long) READS_PER_SECOND, READS_PER_SECOND * 6L / 5);
-  }
-
-  @Test
-  void readsTheDatabaseAtMostTwiceForABurstOnAKeyWithoutARecentWrite() {
+  void readsTheDatabaseOnceForABurstOnAKeyWithoutARecentWrite() {
     List<Long> readCounts =
         IntStream.range(0, 5)
             .mapToObj(id -> countDatabaseReadsOfBurst(Key.of("new:" + id)))
             .toList();
 
-    // The owner's budget of urgent fills can cover some of the bursts.
-    assertThat(readCounts).contains(2L).isSubsetOf(1L, 2L);
+    assertThat(readCounts).containsOnly(1L);
   }
 
   @Test
