@@ -60,6 +60,8 @@ Changes 1 to 4 remain. That combination was not measured by itself; the nearest 
 
 **The longer queue (6, 1fd08d23).** A tester of the client saturated the event loop with a job whose reads had a timeout of 30 s. The job then kept the backlog above half of the default timeout, so none of the client's other reads succeeded, against 18% to 20% with the bound of 250 ms. With equal timeouts, accepted reads took a median of 2.8 s of their 3 s instead of 1.2 s, and more of them timed out. A longer bound for all calls would avoid the starvation, but not the timeouts, and it would still loosen a documented limit. The bound is 250 ms again, at the cost of the 2% to 5% above. Test: `OperationSchedulerTest.refusesCallsWithALongTimeoutBehindTheSameBacklog`.
 
+**One watchdog thread for all overdue calls (5, d108ba3c).** Its threads doubled every 50 ms while dependent actions blocked. Behind 200 such actions, another thread's call failed 545 ms after its timeout instead of the documented 150 ms. The change had shown no gain, so each overdue call gets an idle or a new thread again. Test: `CallWatchdogTest`.
+
 ## The whole workload
 
 Three alternating runs of 6e48859c and 1fd08d23 on a quiet 32-vCPU machine, at scale 0.5 with 12 nodes, 12 clients and TLS. Each lost the zone twice, directly after the warm-up, and scored 24 s of each return, so the shares are lower than the workload's. In the second return the four new clients were confined to three vCPUs, at 16,700 keys/s each, four times the rate on separate machines. The first run of 6e48859c lost 7% to 9% of its time to steal.

@@ -13,7 +13,6 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +37,6 @@ final class CallWatchdog {
           TimeUnit.NANOSECONDS,
           new SynchronousQueue<>(),
           CallWatchdog::createThread);
-
-  private final Queue<Runnable> failures = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger workerCount = new AtomicInteger();
 
   // Captured at most once per check.
   private @Nullable Throwable loopStack;
@@ -84,39 +80,14 @@ final class CallWatchdog {
         for (CallLog log; (log = newLogs.poll()) != null; ) {
           logs.add(log);
         }
-        boolean hasEarlierFailures = !failures.isEmpty();
-        active = !logs.isEmpty() || hasEarlierFailures;
+        active = !logs.isEmpty();
         loopStack = null;
         logs.removeIf(log -> log.endCalls(this::checkCall));
-        startWorkers(hasEarlierFailures);
       }
     } finally {
       running.set(false);
       newLogs.addAll(logs);
       startChecks();
-    }
-  }
-
-  /**
-   * Starts one thread for all overdue calls, because an event loop that lacks CPU time would get
-   * even less beside a thread for each. If failures of the previous check are still queued, their
-   * dependent actions may be blocking, and the number of threads doubles.
-   */
-  private void startWorkers(boolean hasEarlierFailures) {
-    int addedCount = hasEarlierFailures ? Math.max(1, workerCount.get()) : 1;
-    for (int count = 0; count < addedCount && !failures.isEmpty(); count++) {
-      executor.execute(this::deliverFailures);
-    }
-  }
-
-  private void deliverFailures() {
-    workerCount.incrementAndGet();
-    try {
-      for (Runnable failure; (failure = failures.poll()) != null; ) {
-        failure.run();
-      }
-    } finally {
-      workerCount.decrementAndGet();
     }
   }
 
@@ -130,7 +101,7 @@ final class CallWatchdog {
     }
     if (future.overdue) {
       FenceCacheException error = createError(future);
-      failures.add(() -> future.completeExceptionally(error));
+      executor.execute(() -> future.completeExceptionally(error));
       return true;
     }
     future.overdue = System.nanoTime() - future.startedAtNanos > future.timeoutNanos;
