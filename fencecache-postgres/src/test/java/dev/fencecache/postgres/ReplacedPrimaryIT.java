@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.failover.FailoverMode;
+import dev.fencecache.postgres.failover.PrimaryStatus;
 import dev.fencecache.postgres.failover.Problem;
+import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.local.LocalServer;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -57,6 +61,23 @@ class ReplacedPrimaryIT extends PostgresFixture {
     waitUntil(origin::canProbe);
     restartPrimary(origin);
     waitUntil(origin::canProbe);
+  }
+
+  @Test
+  void changesLineageAtConfirmationAndPassesItToPromotedCopy() throws IOException, SQLException {
+    String originalId = fetchLineageId(server);
+    server.runSql(CONFIRM_SQL);
+    String confirmedId = fetchLineageId(server);
+    LocalServer standby = startStandby();
+    standby.runSql("SELECT pg_promote()");
+
+    assertThat(fetchLineageId(standby)).isEqualTo(confirmedId).isNotEqualTo(originalId);
+  }
+
+  private static String fetchLineageId(LocalServer primary) throws SQLException {
+    try (Connection session = DriverManager.getConnection(primary.getUrl())) {
+      return PrimaryStatus.decodeRow(Sql.queryRow(session, PrimaryStatus.QUERY)).lineageId();
+    }
   }
 
   private static void restartPrimary(TestOrigin origin) throws IOException {

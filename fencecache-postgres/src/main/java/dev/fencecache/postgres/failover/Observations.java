@@ -33,6 +33,9 @@ public final class Observations {
   /** The same by {@link PrimaryStatus#getTimelineId}, until a server on it is confirmed again. */
   private final Map<PrimaryStatus.TimelineId, String> successorIdsByTimelineId = new HashMap<>();
 
+  /** The same by {@link PrimaryStatus#getBranchId}. No confirmation removes an entry. */
+  private final Map<PrimaryStatus.BranchId, String> successorIdsByBranchId = new HashMap<>();
+
   /** The first of {@code instances} is that of the primary group, which cannot be removed. */
   public Observations(List<Instance> instances) {
     this.instances = instances;
@@ -152,14 +155,17 @@ public final class Observations {
   /** Returns the node whose server has replaced {@code primary}, even if that is now silent. */
   @Nullable String findSuccessorId(PrimaryStatus primary) {
     String successorId = successorIdsByTermId.get(primary.getTermId());
-    return successorId == null && primary.confirmationTime().isEmpty()
-        ? successorIdsByTimelineId.get(primary.getTimelineId())
-        : successorId;
+    if (successorId != null || !primary.confirmationTime().isEmpty()) {
+      return successorId;
+    }
+    successorId = successorIdsByTimelineId.get(primary.getTimelineId());
+    return successorId == null ? successorIdsByBranchId.get(primary.getBranchId()) : successorId;
   }
 
   /**
    * Makes a confirmation that followed a replacement outlast the server's next restart. It also
-   * covers later timelines, whose numbers the next promotions can reuse.
+   * covers later timelines, whose numbers the next promotions can reuse. The servers that were
+   * replaced on them lack this confirmation, so {@link #successorIdsByBranchId} still has them.
    */
   void recordConfirmation(PrimaryStatus primary) {
     if (!primary.confirmationTime().isEmpty() && findSuccessorId(primary) == null) {
@@ -194,6 +200,7 @@ public final class Observations {
     attributionsByNodeId.values().forEach(each -> each.forgetStandby(nodeId, receiver));
     successorIdsByTermId.values().removeIf(nodeId::equals);
     successorIdsByTimelineId.values().removeIf(nodeId::equals);
+    successorIdsByBranchId.values().removeIf(nodeId::equals);
   }
 
   private ServerStatus getLastStatus(String nodeId) {
@@ -207,6 +214,7 @@ public final class Observations {
       if (primary != null && successor.hasLaterTimeline(primary)) {
         successorIdsByTermId.put(primary.getTermId(), successorId);
         successorIdsByTimelineId.put(primary.getTimelineId(), successorId);
+        successorIdsByBranchId.put(primary.getBranchId(), successorId);
       }
     }
     while (successorIdsByTermId.size() > MAX_REPLACED_TERM_COUNT) {

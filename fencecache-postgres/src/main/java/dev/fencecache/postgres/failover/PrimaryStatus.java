@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param startTime see {@link ServerStatus}
  * @param confirmationTime that of the last {@code confirm_primary()} since the server started, or
  *     empty
+ * @param lineageId changes at each {@code confirm_primary()} and reinstallation. A restart keeps
+ *     it, and physical copies inherit it.
  * @param mode null if nobody has chosen
  * @param hasSynchronousStandbys whether {@code synchronous_standby_names} is set
  * @param flushedLsn follows every commit that was visible before the query, unless that was
@@ -25,6 +27,7 @@ public record PrimaryStatus(
     long systemId,
     long timeline,
     String confirmationTime,
+    String lineageId,
     @Nullable FailoverMode mode,
     boolean hasSynchronousStandbys,
     long flushedLsn,
@@ -36,6 +39,7 @@ public record PrimaryStatus(
              %s AS system_identifier, left(pg_walfile_name(lsn), 8) AS timeline,
              CASE WHEN confirmed_server_started_at = pg_postmaster_start_time()
                   THEN extract(epoch FROM confirmed_at)::text ELSE '' END AS confirmation_time,
+             concat(history.tableoid, '/', extract(epoch FROM confirmed_at)) AS lineage_id,
              failover_mode, current_setting('synchronous_standby_names') <> '' AS has_synchronous_standbys,
              pg_wal_lsn_diff(lsn, '0/0') AS lsn,
              CASE WHEN current_setting('synchronous_standby_names') = ''
@@ -55,7 +59,7 @@ public record PrimaryStatus(
           WalStreams.SENDER_QUERY,
           """
           (SELECT NULL::timestamptz AS confirmed_server_started_at, NULL::timestamptz AS confirmed_at,
-                  NULL::text AS failover_mode) history""");
+                  NULL::text AS failover_mode, NULL::oid AS tableoid) history""");
 
   /** Returns the status of a writable server, without a confirmation and a mode. */
   public static PrimaryStatus fetchWithoutSchema(Connection connection) throws SQLException {
@@ -68,6 +72,7 @@ public record PrimaryStatus(
         row.getLong("system_identifier"),
         Long.parseLong(row.getString("timeline"), 16),
         row.getString("confirmation_time"),
+        row.getString("lineage_id"),
         FailoverMode.decodeMode(row.findString("failover_mode")),
         row.isTrue("has_synchronous_standbys"),
         row.getLong("lsn"),
@@ -85,5 +90,12 @@ public record PrimaryStatus(
 
   TimelineId getTimelineId() {
     return new TimelineId(systemId, timeline);
+  }
+
+  /** Distinguishes a timeline from one that reuses its number after a confirmation. */
+  record BranchId(TimelineId timelineId, String lineageId) {}
+
+  BranchId getBranchId() {
+    return new BranchId(getTimelineId(), lineageId);
   }
 }

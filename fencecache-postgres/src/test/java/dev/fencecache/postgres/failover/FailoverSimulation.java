@@ -39,6 +39,7 @@ final class FailoverSimulation {
     long timeline = 1;
     String startTime;
     String confirmationTime = "";
+    String lineageId = "";
 
     boolean isWritable() {
       return health == Health.RUNNING && !isStandby;
@@ -286,6 +287,7 @@ final class FailoverSimulation {
   private void confirmServer(Server server) {
     server.needsConfirmation = false;
     server.confirmationTime = Long.toString(++eventCount);
+    server.lineageId = server.confirmationTime;
   }
 
   private void repairServers() {
@@ -333,6 +335,7 @@ final class FailoverSimulation {
         1,
         server.timeline,
         server.confirmationTime,
+        server.lineageId,
         mode,
         hasSynchronousStandbys,
         0,

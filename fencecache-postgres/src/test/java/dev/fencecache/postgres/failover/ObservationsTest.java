@@ -26,11 +26,29 @@ class ObservationsTest {
 
     observePrimary(first, 1, "confirmed");
 
-    assertThat(observations.findSuccessorId(observePrimary(second, 2, ""))).isNull();
+    assertThat(observations.findSuccessorId(observePrimary(second, 2, "", "confirmed"))).isNull();
+  }
+
+  @Test
+  void remembersReplacedServerWhenOtherServerIsConfirmed() {
+    observePrimary(first, 1, "");
+    observePrimary(second, 2, "");
+    observePrimary(first, 3, "");
+
+    observePrimary(first, 1, "confirmed");
+    assertThat(observations.findSuccessorId(observePrimary(second, 2, ""))).isEqualTo("node-0");
+
+    observePrimary(first, 2, "confirmed on reused timeline");
+    assertThat(observations.findSuccessorId(observePrimary(second, 2, ""))).isEqualTo("node-0");
+  }
+
+  private PrimaryStatus observePrimary(Instance instance, long timeline, String confirmationTime) {
+    return observePrimary(instance, timeline, confirmationTime, confirmationTime);
   }
 
   /** Observes a newly started primary at {@code instance}. */
-  private PrimaryStatus observePrimary(Instance instance, long timeline, String confirmationTime) {
+  private PrimaryStatus observePrimary(
+      Instance instance, long timeline, String confirmationTime, String lineageId) {
     String startTime = String.valueOf(++startCount);
     var primary =
         new PrimaryStatus(
@@ -38,6 +56,7 @@ class ObservationsTest {
             1,
             timeline,
             confirmationTime,
+            lineageId,
             FailoverMode.FENCED,
             true,
             0,
