@@ -97,6 +97,12 @@ final class ReadDispatcher {
     void handleResults(PendingRead read, List<Result> results);
 
     void countFailedRead(Definition definition);
+
+    /** Returns whether more than one table or view is installed. */
+    boolean hasSeveralTables();
+
+    /** Returns how long the primary's last round took. A round reads no table's rows. */
+    long getRoundDurationNanos();
   }
 
   private final NodeContext context;
@@ -141,6 +147,13 @@ final class ReadDispatcher {
     return queue != null && queue.isFull(wasLastReadPrimary)
         ? queue.classifyRefusal(wasLastReadPrimary)
         : null;
+  }
+
+  /** Given one slow table. For the tables that nobody reads, a round shows the server's speed. */
+  private boolean isEveryTableSlow() {
+    return !reader.hasSeveralTables()
+        || (reader.getRoundDurationNanos() > SLOW_STATEMENT_NANOS
+            && !overloadDetector.hasFastTable());
   }
 
   private @Nullable TableQueue findIsolatedQueue(@Nullable Definition definition) {
@@ -392,9 +405,8 @@ final class ReadDispatcher {
      */
     RequestError classifyRefusal(boolean isPrimary) {
       boolean isOverloaded =
-          isPrimary
-              ? !overloadDetector.hasFastTable() && overloadDetector.recordRefusal()
-              : state != TableState.LOCKED;
+          state != TableState.LOCKED
+              && (!isPrimary || (isEveryTableSlow() && overloadDetector.recordRefusal()));
       return isOverloaded ? OVERLOAD_ERROR : tableError;
     }
 

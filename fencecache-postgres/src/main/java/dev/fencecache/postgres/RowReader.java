@@ -160,6 +160,17 @@ final class RowReader implements ReadDispatcher.Reader {
   }
 
   @Override
+  public boolean hasSeveralTables() {
+    // The catalog also has the reserved table.
+    return catalogCache.getCatalog().definitions().size() > 2;
+  }
+
+  @Override
+  public long getRoundDurationNanos() {
+    return sequencer.getLastRoundDurationNanos();
+  }
+
+  @Override
   public void countFailedRead(Definition definition) {
     failedReadCountersByPrefix
         .computeIfAbsent(

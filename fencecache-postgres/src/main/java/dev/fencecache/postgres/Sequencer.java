@@ -135,6 +135,7 @@ final class Sequencer {
   private boolean isRoundPending;
   private long roundNumber;
   private long roundStartNanos;
+  private long lastRoundDurationNanos;
 
   Sequencer(NodeContext context, SqlExecutor executor, Listener listener) {
     this.context = context;
@@ -162,6 +163,10 @@ final class Sequencer {
   /** Returns whether the last round found that no transaction had ended since the previous one. */
   boolean wasRoundSkipped() {
     return wasRoundSkipped;
+  }
+
+  long getLastRoundDurationNanos() {
+    return lastRoundDurationNanos;
   }
 
   /** Requests a round unless one has started within {@code interval}. */
@@ -409,6 +414,7 @@ final class Sequencer {
     if (wasRoundSkipped) {
       context.getMetrics().getCounter("postgres_skipped_rounds_total").add(1);
     }
+    lastRoundDurationNanos = context.getClock().readNanos() - roundStartNanos;
     isRoundPending = false;
     if (!waiters.isEmpty()
         || (outcome.equals("succeeded") && log.getCursor().position() < log.getHead().position())) {

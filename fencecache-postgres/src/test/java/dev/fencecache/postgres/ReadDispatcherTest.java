@@ -55,6 +55,7 @@ class ReadDispatcherTest {
   private boolean isBackground;
   private int keysPerRead = 1;
   private long stallEndNanos = process.readNanos();
+  private Duration roundDuration = Duration.ofMillis(1);
   private int keyNumber;
 
   @ParameterizedTest
@@ -214,7 +215,6 @@ class ReadDispatcherTest {
   @Test
   void reportsNoOverloadForFullQueueOfIsolatedTable() {
     product.keyCost = Duration.ofMillis(30);
-    seller.startReads(1, 5);
 
     assertUnavailableButNotOverloaded(product.startReads(400, 5), 5);
   }
@@ -222,6 +222,7 @@ class ReadDispatcherTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void reportsOverloadIfEveryTableIsSlow(int tableCount) {
+    roundDuration = Duration.ofMillis(80);
     List<FakeTable> tables = List.of(product, seller).subList(0, tableCount);
     for (FakeTable table : tables) {
       table.statementCost = Duration.ofMillis(80);
@@ -236,16 +237,31 @@ class ReadDispatcherTest {
   }
 
   @Test
-  void reportsOverloadOfSlowTableOnceNoOtherIsRead() {
-    seller.startReads(1, 1);
+  void reportsOverloadOfOnlyTable() {
+    tablesByPrefix.remove("seller:");
     product.keyCost = Duration.ofMillis(30);
-    product.startReads(400, 14);
-    runMillis(13_000);
 
-    List<Outcome> outcomes = product.startReads(400, 1);
-    runMillis(3000);
+    List<Outcome> outcomes = product.startReads(400, 5);
+    runMillis(7000);
 
     assertThat(outcomes.stream().map(Outcome::status)).contains("OVERLOADED");
+  }
+
+  @Test
+  void reportsNoOverloadWithSlowRoundsWhileAnotherTableIsFast() {
+    roundDuration = Duration.ofMillis(80);
+    product.keyCost = Duration.ofMillis(30);
+    seller.startReads(1, 5);
+
+    assertUnavailableButNotOverloaded(product.startReads(400, 5), 5);
+  }
+
+  @Test
+  void reportsNoOverloadForLongLockOfOnlyTable() {
+    tablesByPrefix.remove("seller:");
+    product.lockEndNanos = process.readNanos() + Duration.ofSeconds(4).toNanos();
+
+    assertUnavailableButNotOverloaded(product.startReads(1000, 5), 5);
   }
 
   @Test
@@ -489,5 +505,15 @@ class ReadDispatcherTest {
 
     @Override
     public void countFailedRead(Definition definition) {}
+
+    @Override
+    public boolean hasSeveralTables() {
+      return tablesByPrefix.size() > 1;
+    }
+
+    @Override
+    public long getRoundDurationNanos() {
+      return roundDuration.toNanos();
+    }
   }
 }
