@@ -114,8 +114,10 @@ final class ReadStatement {
 
   private ReadTransaction wrapQuery(String query, Duration lockTimeout, Duration statementTimeout) {
     String prefix = Sql.quoteLiteral(target.definition.keyPrefix());
+    // For a column of type void, the driver would query pg_type after the COMMIT. A standby refuses
+    // that at a default isolation level of serializable.
     return new ReadTransaction(
-        (target.loadsIndexes ? "SELECT fencecache.load_indexes(" + prefix + ");" : "")
+        (target.loadsIndexes ? "SELECT FROM fencecache.load_indexes(" + prefix + ");" : "")
             + query
             + (target.hasUserType ? createTypeCheck(prefix, target.fingerprintId) : ""),
         /* usesRoleSettings= */ target.loadsIndexes,
