@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 import redis
-from harness import FENCECACHE, Cluster, find_free_port
+from harness import FENCECACHE, Cluster, expect_failure, find_free_port
 from harness.gateway import put_value
 
 TIMEOUT_S = 120
@@ -206,6 +206,23 @@ def test_port_refuses_previous_value_after_restart(gateways: Gateways) -> None:
     password = (secrets_directory / "commit.credential.previous").read_text().strip()
     with pytest.raises(redis.ResponseError, match="WRONGPASS"):
         redis.Redis(host="127.0.0.1", port=resp_port, password=password).get("product:1")
+
+
+@expect_failure("a host gateway cannot tell whether the previous value has been revoked")
+def test_port_accepts_previous_value_until_revocation(gateways: Gateways) -> None:
+    resp_port = find_free_port()
+    previous_value = gateways.cluster.read_credential("commit")
+    gateways.cluster.run_command("credential", "add", "commit")
+    gateways.cluster.run_command("restart")
+    gateways.cluster.run_command("credential", "switch", "commit")
+    gateways.start_serving("a", f"--resp-port={resp_port}")
+
+    try:
+        reply = redis.Redis(host="127.0.0.1", port=resp_port, password=previous_value).get("product:1")
+    except redis.ResponseError as error:
+        reply = error
+
+    assert reply is None
 
 
 def test_directories_admit_the_group_whatever_the_umask_is(gateways: Gateways) -> None:
