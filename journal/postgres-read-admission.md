@@ -68,5 +68,5 @@ The first estimate was a statement's duration divided by its keys. It was wrong 
 
 ## Not solved
 
-An isolated table refuses with `UNAVAILABLE`, so that the client does not back off from other tables. The client then retries until its own
-timeout. A refusal that is final for one read would fail sooner, but it needs a new `RefusalReason`, which older clients cannot decode.
+An isolated table refuses with `UNAVAILABLE` [unless the whole server is slow](saturated-primary.md), so that the client does not back off from
+other tables. The client then retries until its own timeout. A refusal that is final for one read would fail sooner, but it needs a new `RefusalReason`, which older clients cannot decode.

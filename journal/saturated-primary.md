@@ -1,0 +1,39 @@
+# The origin beside a saturated primary
+
+## Problem
+
+In a marketplace run on 59 machines, about 400 SQL writers saturated the primary's 8 cores. The kernel's autogroups give its origin the share of one backend, so the whole JVM had 0.3 to 0.5 cores. The stream fell behind by 0.7 s each second, reads bypassed the caches after 5 s, and [their retries](bugs/saturated-primary-caused-retry-storm.md) kept the origin busy for minutes. ea6ee852 failed 2% to 15% of reads in the same phases, and this build 19% to 43%.
+
+## Which refusal is an overload
+
+`OVERLOADED` bounds the load, but for every table of a client. The origin cannot see whether a table that nobody reads would be slow.
+
+| Option | Result |
+|---|---|
+| Never for an isolated table | Caused the retry storm. |
+| Unless another table was fast within 10 s (d2ba77a1) | A lock of 4 s on an idle server failed 36% of the misses of a table that had been idle. |
+| A backoff per key prefix in the client | Not built. Older clients would lack it, and it needs a new `RefusalReason`. |
+| **After 1 s of refusals, if the table is the only one, or if rounds are slow too and no table is fast; never for a lock** | Chosen. A round reads no table's rows, so its duration shows the server's speed. |
+
+Every other refusal of a full queue names a delay of 250 ms, which the client doubles. A read then reaches the origin at most five times in 3 s, instead of 150. Expired reads keep the short delay, because each has waited 1.5 s.
+
+## The stream
+
+The reproduction is the sale at 12,500 writes a second, with a tenth of its reads or fewer, and 25 audits. The primary and its origin are pinned to two cores of a machine with a load average of about 50. Each figure is one run of 30 s.
+
+| Build | Highest lag of a relay, s | Failed reads | The fallback took over |
+|---|---|---|---|
+| ea6ee852 | 3.9 | 29 | Yes |
+| With the new refusals | 5.6 | 436 | Yes |
+| And [shared batches for audits](bugs/audits-delayed-the-stream.md) | 1.4, 1.7 | 0, 0 | No |
+| And up to eight batches per iteration for a relay | 2.9, 1.6 | 2, 0 | Perhaps briefly in the first run |
+
+The last change shows no gain there, because a round has about 1,500 records and one batch holds 4,096. The large run had 13,000 per round. With the origin alone on a core beside 12 busy processes, the highest lag was 2.9 s without it and 1.4 s with it.
+
+A wrong guess: that the bug fixes had made rounds too slow for the writes. Each origin loaded about 20,000 records a second while the relays fell behind.
+
+## Not solved
+
+- A round still takes over 100 ms on the two cores. `read_pages` was 80% to 90% of its backend's samples, and almost half of those waited for `BufferContent`.
+- `BatchLog.appendPage` is now the loop's largest item, with a third of its Java samples.
+- A higher priority for the origin's autogroup needs privileges, so it is left to the operator.
