@@ -2,7 +2,7 @@
 
 ## Problem
 
-In a marketplace run on 59 machines, about 400 SQL writers saturated the primary's 8 cores. The kernel's autogroups give its origin the share of one backend, so the whole JVM had 0.3 to 0.5 cores. The stream fell behind by 0.7 s each second, reads bypassed the caches after 5 s, and [their retries](bugs/saturated-primary-caused-retry-storm.md) kept the origin busy for minutes. ea6ee852 failed 2% to 15% of reads in the same phases, and this build 19% to 43%.
+In a marketplace run on 59 machines, about 400 SQL writers saturated the primary's 8 cores. The kernel's autogroups give its origin the share of one backend, so the whole JVM had 0.3 to 0.5 cores. The stream fell behind by 0.7 s each second, reads bypassed the caches after 5 s, and [their retries](bugs/saturated-primary-caused-retry-storm.md) kept the origin busy for minutes. In `sale` and `hot_keys`, 19% and 43% of reads failed, against 3% and 4% for ea6ee852.
 
 ## Which refusal is an overload
 
