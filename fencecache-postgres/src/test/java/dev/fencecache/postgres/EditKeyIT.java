@@ -130,6 +130,22 @@ class EditKeyIT extends ListingFixture {
   }
 
   @Test
+  void refusesTriggerThatReplacesFilteredRowUnderNewPrimaryKey() throws SQLException {
+    runSql(
+        """
+        ALTER TABLE note DROP CONSTRAINT note_rank_key, ADD is_active boolean NOT NULL DEFAULT true;
+        CREATE UNIQUE INDEX ON note (rank) WHERE is_active
+        """);
+    installAndStart(
+        """
+        "ranked": {"table": "note", "key": ["rank"], "columns": ["score"], "where": {"is_active": true}}
+        """,
+        "INSERT INTO note (id, rank, score) VALUES (7, 1, 5) ON CONFLICT DO NOTHING");
+
+    assertLaterEditSupersedes("UPDATE note SET is_active = false WHERE rank = 1");
+  }
+
+  @Test
   void tellsParentsApartIfPartOfPrimaryKeyHasNoHash() throws SQLException {
     runSql(UNHASHABLE_KEY_MIGRATION);
     runSql("UPDATE note SET other_id = 1, product_id = 41 + rank");

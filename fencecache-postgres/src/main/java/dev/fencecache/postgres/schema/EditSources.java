@@ -3,6 +3,7 @@ package dev.fencecache.postgres.schema;
 import dev.fencecache.postgres.schema.Definition.Source;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +19,14 @@ final class EditSources {
    * all rows apart. Otherwise each key of a view has one, which its rows share.
    *
    * @param tableSource that of the cached table, if it is installed
-   * @param singleRowSources those of views that show one row. Each key has its own edit key, since
-   *     a deleted row can return to it under a new primary key.
+   * @param singleRowViews the views of this table that show one row. Each key has its own edit key,
+   *     since a row that was deleted or filtered out can return to it under a new primary key.
    */
   static List<EditSource> listSources(
       @Nullable Source tableSource,
       List<Source> viewSources,
       List<String> primaryKeyNames,
-      List<Source> singleRowSources) {
+      List<CachedView> singleRowViews) {
     if (tableSource != null && tableSource.allColumns()) {
       return List.of();
     }
@@ -39,26 +40,35 @@ final class EditSources {
         continue;
       }
       List<String> keyNames = rowKeyNames.isEmpty() ? source.key().names() : rowKeyNames;
-      EditSource earlier =
-          sourcesByKey.getOrDefault(
-              keyNames, new EditSource(source.table(), keyNames, keyNames, false));
-      sourcesByKey.put(
-          keyNames,
-          new EditSource(
-              source.table(),
-              keyNames,
-              Stream.concat(earlier.columnNames().stream(), viewOnlyColumns.stream())
-                  .distinct()
-                  .toList(),
-              earlier.allColumns() || source.allColumns()));
+      addSource(
+          sourcesByKey,
+          new EditSource(source.table(), keyNames, viewOnlyColumns, source.allColumns()));
     }
     if (tableSource == null) {
-      for (Source source : singleRowSources) {
-        List<String> keyNames = source.key().names();
-        sourcesByKey.putIfAbsent(
-            keyNames, new EditSource(source.table(), keyNames, keyNames, false));
+      for (CachedView view : singleRowViews) {
+        List<String> filterColumns =
+            view.selection().filters().stream().map(Filter::column).toList();
+        addSource(
+            sourcesByKey, new EditSource(view.table(), view.key().names(), filterColumns, false));
       }
     }
     return List.copyOf(sourcesByKey.values());
+  }
+
+  /** Merges {@code source} with the one that has its key, whose columns begin with the key's. */
+  private static void addSource(Map<List<String>, EditSource> sourcesByKey, EditSource source) {
+    List<String> keyNames = source.keyNames();
+    EditSource earlier =
+        sourcesByKey.getOrDefault(
+            keyNames, new EditSource(source.table(), keyNames, keyNames, false));
+    sourcesByKey.put(
+        keyNames,
+        new EditSource(
+            source.table(),
+            keyNames,
+            Stream.concat(earlier.columnNames().stream(), source.columnNames().stream())
+                .distinct()
+                .toList(),
+            earlier.allColumns() || source.allColumns()));
   }
 }

@@ -89,7 +89,10 @@ final class TriggerFunction {
             tableSource,
             viewSources,
             primaryKeyNames,
-            uses.stream().filter(Use::showsSingleRow).map(Use::source).toList());
+            uses.stream()
+                .filter(Use::showsSingleRow)
+                .map(use -> (CachedView) use.definition)
+                .toList());
   }
 
   private static Stream<Use> streamUses(Definition definition) {
