@@ -31,6 +31,11 @@ class EditKeyIT extends ListingFixture {
                "aggregate": {"notes": {"table": "note", "on": ["product_id"], "sum": ["score"]}}}
       """;
 
+  private static final String RANKED_VIEW =
+      """
+      "ranked": {"table": "note", "key": ["rank"], "columns": ["score"]}
+      """;
+
   /** Without a hash of the primary key, the rows of one embed share an edit key. */
   private static final String UNHASHABLE_KEY_MIGRATION = "ALTER TABLE note ALTER id TYPE money";
 
@@ -123,7 +128,7 @@ class EditKeyIT extends ListingFixture {
       strings = {"DELETE FROM note WHERE rank = 1", "UPDATE note SET rank = 9 WHERE id = 1"})
   void refusesTriggerThatRestoresUniqueKeyUnderNewPrimaryKey(String laterEdit) throws SQLException {
     installAndStart(
-        "\"ranked\": {\"table\": \"note\", \"key\": [\"rank\"], \"columns\": [\"score\"]}",
+        RANKED_VIEW,
         "INSERT INTO note (id, rank, score) VALUES (7, 1, 5) ON CONFLICT (rank) DO UPDATE SET score = 5");
 
     assertLaterEditSupersedes(laterEdit);
@@ -143,6 +148,27 @@ class EditKeyIT extends ListingFixture {
         "INSERT INTO note (id, rank, score) VALUES (7, 1, 5) ON CONFLICT DO NOTHING");
 
     assertLaterEditSupersedes("UPDATE note SET is_active = false WHERE rank = 1");
+  }
+
+  @Test
+  void refusesTriggerThatRestoresEnumKeyUnderNewPrimaryKey() throws SQLException {
+    runSql(
+        """
+        CREATE TYPE size AS ENUM ('1', '2');
+        ALTER TABLE note ALTER rank TYPE size USING rank::text::size
+        """);
+    installAndStart(RANKED_VIEW, "INSERT INTO note (id, rank, score) VALUES (7, '1', 5)");
+
+    assertLaterEditSupersedes("DELETE FROM note WHERE id = 1");
+  }
+
+  @Test
+  void tellsRowsApartWhoseUniqueKeyIsNull() throws SQLException {
+    installAndStart(RANKED_VIEW, "INSERT INTO note (id) VALUES (7)");
+    Permit permit = origin.drawPermit();
+    runSql("INSERT INTO note (id) VALUES (8)");
+
+    assertThat(origin.runCommit(permit, SELLER_WRITE)).isEqualTo("OK");
   }
 
   @Test

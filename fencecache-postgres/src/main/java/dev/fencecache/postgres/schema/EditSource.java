@@ -5,14 +5,20 @@ import java.util.List;
 
 /**
  * Generates the SQL for one edit key of a row. The key uses the hash functions of the columns'
- * types, so it depends on no setting of the session, and NULL counts as a value.
+ * types, so it depends on no setting of the session.
  *
  * @param keyNames the columns whose hash is the key
  * @param columnNames the columns whose change is an edit, including {@code keyNames}
  * @param allColumns whether a change of any other column is one too
+ * @param skipsNullKey whether a row with NULL in {@code keyNames} has no key; otherwise NULL is a
+ *     value
  */
 record EditSource(
-    TableName table, List<String> keyNames, List<String> columnNames, boolean allColumns) {
+    TableName table,
+    List<String> keyNames,
+    List<String> columnNames,
+    boolean allColumns,
+    boolean skipsNullKey) {
   /** Returns the key that {@code OLD} has left and the key that {@code NEW} edits, each or NULL. */
   String createKeyPair() {
     return createKeyPair(
@@ -47,8 +53,13 @@ record EditSource(
     String hash =
         "pg_catalog.hash_record_extended(ROW(%s), '%s'::pg_catalog.int8)"
             .formatted(Sql.joinIdentifiers(row + ".", keyNames), keyNames.hashCode());
-    return "CASE WHEN %s IS DISTINCT FROM NULL AND (%s IS NOT DISTINCT FROM NULL OR %s) THEN %s END"
-        .formatted(row, otherRow, changeTest, formatKey(hash));
+    String rowTest =
+        skipsNullKey
+            ? "pg_catalog.int4eq(pg_catalog.num_nulls(%s), 0)"
+                .formatted(Sql.joinIdentifiers(row + ".", keyNames))
+            : row + " IS DISTINCT FROM NULL";
+    return "CASE WHEN %s AND (%s IS NOT DISTINCT FROM NULL OR %s) THEN %s END"
+        .formatted(rowTest, otherRow, changeTest, formatKey(hash));
   }
 
   private String formatKey(String hash) {

@@ -42,14 +42,32 @@ final class EditSources {
       List<String> keyNames = rowKeyNames.isEmpty() ? source.key().names() : rowKeyNames;
       addSource(
           sourcesByKey,
-          new EditSource(source.table(), keyNames, viewOnlyColumns, source.allColumns()));
+          new EditSource(
+              source.table(),
+              keyNames,
+              viewOnlyColumns,
+              source.allColumns(),
+              /* skipsNullKey= */ false));
     }
     if (tableSource == null) {
       for (CachedView view : singleRowViews) {
-        List<String> filterColumns =
-            view.selection().filters().stream().map(Filter::column).toList();
-        addSource(
-            sourcesByKey, new EditSource(view.table(), view.key().names(), filterColumns, false));
+        // A listing's key and filters can name the columns of its joins.
+        List<String> ownColumns = view.listSources().getFirst().columnNames();
+        if (ownColumns.containsAll(view.key().names())) {
+          List<String> filterColumns =
+              view.selection().filters().stream()
+                  .map(Filter::column)
+                  .filter(ownColumns::contains)
+                  .toList();
+          addSource(
+              sourcesByKey,
+              new EditSource(
+                  view.table(),
+                  view.key().names(),
+                  filterColumns,
+                  /* allColumns= */ false,
+                  /* skipsNullKey= */ true));
+        }
       }
     }
     return List.copyOf(sourcesByKey.values());
@@ -60,7 +78,7 @@ final class EditSources {
     List<String> keyNames = source.keyNames();
     EditSource earlier =
         sourcesByKey.getOrDefault(
-            keyNames, new EditSource(source.table(), keyNames, keyNames, false));
+            keyNames, new EditSource(source.table(), keyNames, keyNames, false, true));
     sourcesByKey.put(
         keyNames,
         new EditSource(
@@ -69,6 +87,7 @@ final class EditSources {
             Stream.concat(earlier.columnNames().stream(), source.columnNames().stream())
                 .distinct()
                 .toList(),
-            earlier.allColumns() || source.allColumns()));
+            earlier.allColumns() || source.allColumns(),
+            earlier.skipsNullKey() && source.skipsNullKey()));
   }
 }

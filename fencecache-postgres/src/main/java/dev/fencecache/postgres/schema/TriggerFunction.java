@@ -56,10 +56,7 @@ final class TriggerFunction {
 
   private record Use(Kind kind, Definition definition, Source source, int sourceIndex) {
     boolean showsSingleRow() {
-      return kind == Kind.VIEW
-          && sourceIndex == 0
-          && definition instanceof CachedView view
-          && !view.list();
+      return sourceIndex == 0 && definition instanceof CachedView view && !view.list();
     }
   }
 
