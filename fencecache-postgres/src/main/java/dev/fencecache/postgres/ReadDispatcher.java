@@ -400,13 +400,15 @@ final class ReadDispatcher {
 
     /**
      * Returns the error for a new read that this full queue refuses. The primary's {@code
-     * OVERLOADED} makes a client refuse its reads of other tables too. A standby's only sends them
-     * to other standbys, whereas the reads of a locked table go to the primary.
+     * OVERLOADED} makes a client refuse its reads of other tables too. A standby's sends them to
+     * other servers, whereas otherwise only this table's reads go to the primary.
      */
     RequestError classifyRefusal(boolean isPrimary) {
       boolean isOverloaded =
           state != TableState.LOCKED
-              && (!isPrimary || (isEveryTableSlow() && overloadDetector.recordRefusal()));
+              && (isPrimary
+                  ? isEveryTableSlow() && overloadDetector.recordRefusal()
+                  : !overloadDetector.hasFastTable());
       return isOverloaded ? OVERLOAD_ERROR : tableError;
     }
 

@@ -264,15 +264,19 @@ class ReadDispatcherTest {
     assertUnavailableButNotOverloaded(product.startReads(1000, 5), 5);
   }
 
-  @Test
-  void reportsOverloadOfSlowStandbyAtOnce() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsOverloadOfSlowStandbyAtOnceUnlessAnotherTableIsFast(boolean hasFastTable) {
     isPrimary = false;
     product.keyCost = Duration.ofMillis(30);
-    seller.startReads(10, 2);
+    if (hasFastTable) {
+      seller.startReads(10, 2);
+    }
     product.startReads(2000, 2);
     runMillis(1000);
 
-    assertThat(dispatcher.findRefusal(product.definition).code()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(dispatcher.findRefusal(product.definition).code())
+        .isEqualTo(hasFastTable ? ErrorCode.UNAVAILABLE : ErrorCode.OVERLOADED);
     assertThat(dispatcher.findRefusal(seller.definition)).isNull();
   }
 
