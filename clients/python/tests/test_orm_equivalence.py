@@ -150,6 +150,16 @@ def test_keeps_order_of_embed_if_groups_have_primary_key(shelves: list[Shelf]) -
     assert list_rows(ShelfPage.get(pk=shelves[0].pk).items) == expected
 
 
+@pytest.mark.parametrize("derive_query", [
+    pytest.param(lambda items: items.values_list("label").distinct("score"), id="distinct_on"),
+    pytest.param(lambda items: items.values("label", key=F("pk")).distinct(), id="distinct_key_alias"),
+    pytest.param(lambda items: items.values("label", key=F("pk")).annotate(Count("shelf__items")), id="group_by_alias"),
+])
+def test_keeps_order_of_embed_with_distinct_on_or_key_alias(shelves: list[Shelf], derive_query: Any) -> None:
+    expected = list(derive_query(shelves[0].items.filter(score__gt=0).order_by("-score", "pk")))
+    assert list(derive_query(ShelfPage.get(pk=shelves[0].pk).items)) == expected
+
+
 def test_matches_no_row_for_argument_that_field_cannot_parse() -> None:
     assert [KEYED[0].get(shelf=argument) for argument in ["x", object()]] == [[], []]
 

@@ -3,7 +3,7 @@
 from typing import Any
 
 from django.db.models import F, OrderBy
-from django.db.models.expressions import Col
+from django.db.models.expressions import Col, Ref
 
 
 class RowOrderBy(OrderBy):  # type: ignore[misc]
@@ -20,14 +20,16 @@ class RowOrderBy(OrderBy):  # type: ignore[misc]
 
 
 def can_merge_rows(query: Any, table_alias: str) -> bool:
-    """Returns whether GROUP BY or DISTINCT lacks the table's primary key."""
-    def lacks_primary_key(columns: Any) -> bool:
+    """Returns whether GROUP BY or DISTINCT lacks the table's primary key. ORDER BY cannot extend DISTINCT ON."""
+    def lacks_primary_key(expressions: Any) -> bool:
+        columns = (expression.source if isinstance(expression, Ref) else expression for expression in expressions)
         return not any(
             isinstance(column, Col) and column.alias == table_alias and column.target.primary_key for column in columns)
 
     return bool(
         (isinstance(query.group_by, tuple) and lacks_primary_key(query.group_by))
-        or (query.distinct and not query.default_cols and lacks_primary_key(query.select)))
+        or (query.distinct and not query.distinct_fields and not query.default_cols
+            and lacks_primary_key([*query.select, *query.annotation_select.values()])))
 
 
 def create_ordering(paths: list[str]) -> list[RowOrderBy]:
