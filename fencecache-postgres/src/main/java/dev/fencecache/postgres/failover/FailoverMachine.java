@@ -122,7 +122,7 @@ public final class FailoverMachine {
         firstRoundNanos = clock.readNanos();
       }
       primary = status;
-      observations.recordConfirmation(status);
+      observations.recordConfirmation(instance.nodeId(), status);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.fencecache.postgres.failover;
 import dev.fencecache.postgres.failover.Observation.Reply;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,9 @@ public final class Observations {
 
   /** The same by {@link PrimaryStatus#getBranchId}. No confirmation removes an entry. */
   private final Map<PrimaryStatus.BranchId, String> successorIdsByBranchId = new HashMap<>();
+
+  /** The branches of all observed primaries, including those whose URL now has another server. */
+  private final Set<PrimaryStatus.BranchId> observedBranchIds = new HashSet<>();
 
   /** The first of {@code instances} is that of the primary group, which cannot be removed. */
   public Observations(List<Instance> instances) {
@@ -89,7 +93,8 @@ public final class Observations {
     lastObservations.put(instance.nodeId(), observation);
     if (observation instanceof Reply reply) {
       if (reply.primary() != null) {
-        recordConfirmation(reply.primary());
+        observedBranchIds.add(reply.primary().getBranchId());
+        recordConfirmation(instance.nodeId(), reply.primary());
       }
       if (instance.isPromotable() && !reply.status().isStandby() && !reply.needsConfirmation()) {
         recordReplacedTerms(instance.nodeId(), reply.status());
@@ -167,12 +172,13 @@ public final class Observations {
    * covers later timelines, whose numbers the next promotions can reuse. The servers that were
    * replaced on them lack this confirmation, so {@link #successorIdsByBranchId} still has them.
    */
-  void recordConfirmation(PrimaryStatus primary) {
+  void recordConfirmation(String nodeId, PrimaryStatus primary) {
     if (!primary.confirmationTime().isEmpty() && findSuccessorId(primary) == null) {
       successorIdsByTimelineId
           .keySet()
           .removeIf(
               id -> id.systemId() == primary.systemId() && id.timeline() >= primary.timeline());
+      recordRevertedBranches(nodeId, primary);
     }
   }
 
@@ -205,6 +211,27 @@ public final class Observations {
 
   private ServerStatus getLastStatus(String nodeId) {
     return Objects.requireNonNull(findLastStatus(nodeId));
+  }
+
+  /**
+   * Records {@code confirmed} as the successor of the primaries on later timelines that lack its
+   * confirmation. One that still answers is a second primary, which the operator can yet keep.
+   */
+  private void recordRevertedBranches(String successorId, PrimaryStatus confirmed) {
+    for (PrimaryStatus.BranchId branchId : observedBranchIds) {
+      if (branchId.timelineId().systemId() == confirmed.systemId()
+          && branchId.timelineId().timeline() > confirmed.timeline()
+          && !branchId.lineageId().equals(confirmed.lineageId())
+          && !hasRespondingPrimary(branchId)) {
+        successorIdsByBranchId.putIfAbsent(branchId, successorId);
+      }
+    }
+  }
+
+  private boolean hasRespondingPrimary(PrimaryStatus.BranchId branchId) {
+    return lastObservations.values().stream()
+        .map(observation -> observation instanceof Reply reply ? reply.primary() : null)
+        .anyMatch(primary -> primary != null && primary.getBranchId().equals(branchId));
   }
 
   /** This includes the previous server at the successor's own URL, as with a writer endpoint. */

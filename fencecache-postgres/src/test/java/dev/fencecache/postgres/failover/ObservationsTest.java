@@ -42,6 +42,52 @@ class ObservationsTest {
     assertThat(observations.findSuccessorId(observePrimary(second, 2, ""))).isEqualTo("node-0");
   }
 
+  @Test
+  void refusesStoppedSuccessorAfterRevert() {
+    observePrimary(first, 1, "");
+    observePrimary(second, 2, "");
+    observeFailure(second);
+
+    observePrimary(first, 1, "confirmed");
+
+    assertThat(observations.findSuccessorId(observePrimary(second, 2, ""))).isEqualTo("node-0");
+    assertThat(observations.findSuccessorId(observePrimary(second, 2, "confirmed later"))).isNull();
+  }
+
+  @Test
+  void refusesSuccessorAfterRevertAtSameUrl() {
+    observePrimary(first, 2, "");
+    observePrimary(first, 1, "");
+
+    observePrimary(first, 1, "confirmed");
+
+    assertThat(observations.findSuccessorId(observePrimary(first, 2, ""))).isEqualTo("node-0");
+  }
+
+  @Test
+  void keepsSuccessorThatRespondsDuringConfirmation() {
+    observePrimary(second, 2, "");
+
+    observePrimary(first, 1, "confirmed");
+
+    assertThat(observations.findSuccessorId(observePrimary(second, 2, ""))).isNull();
+  }
+
+  @Test
+  void keepsSuccessorThatInheritedConfirmation() {
+    observePrimary(second, 2, "", "confirmed");
+    observeFailure(second);
+
+    observePrimary(first, 1, "confirmed");
+
+    assertThat(observations.findSuccessorId(observePrimary(second, 2, "", "confirmed"))).isNull();
+  }
+
+  private void observeFailure(Instance instance) {
+    observations.addObservation(
+        instance, new Observation.Failure(ClockReading.of(new ManualClock()), "refused", false));
+  }
+
   private PrimaryStatus observePrimary(Instance instance, long timeline, String confirmationTime) {
     return observePrimary(instance, timeline, confirmationTime, confirmationTime);
   }
