@@ -2,6 +2,7 @@ package dev.fencecache.spring;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.PropertyName;
@@ -16,7 +17,9 @@ import com.fasterxml.jackson.databind.introspect.VisibilityChecker;
 import java.io.IOException;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.Executable;
+import java.lang.reflect.Field;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -119,9 +122,21 @@ final class ColumnAliasIntrospector extends JacksonAnnotationIntrospector {
    * Returns the names that {@code @Column} can give the column: by Spring Boot's naming strategy,
    * and then by JPA's. Reads the annotation by name, because JPA need not be on the class path.
    */
-  private static List<PropertyName> listJpaColumnNames(Annotated element) {
-    if (element instanceof AnnotatedMember member && member.getAllAnnotations() != null) {
-      for (Annotation annotation : member.getAllAnnotations().annotations()) {
+  static List<PropertyName> listJpaColumnNames(@Nullable Annotated element) {
+    // An explicit name would limit @JsonIgnore to one member, and leave the setter its own column.
+    if (element instanceof AnnotatedMember member
+        && member.getAllAnnotations() != null
+        && !isIgnored(member)) {
+      var annotations = new ArrayList<Annotation>();
+      member.getAllAnnotations().annotations().forEach(annotations::add);
+      Field field =
+          member instanceof AnnotatedParameter parameter
+              ? findComponentField(parameter)
+              : findFlagField(member);
+      if (field != null) {
+        annotations.addAll(List.of(field.getAnnotations()));
+      }
+      for (Annotation annotation : annotations) {
         if (annotation.annotationType().getName().equals("jakarta.persistence.Column")
             && AnnotationUtils.getValue(annotation, "name") instanceof String name
             && !name.isEmpty()) {
@@ -136,13 +151,38 @@ final class ColumnAliasIntrospector extends JacksonAnnotationIntrospector {
     return List.of();
   }
 
+  private static boolean isIgnored(AnnotatedMember member) {
+    JsonIgnore annotation = member.getAnnotation(JsonIgnore.class);
+    return annotation != null && annotation.value();
+  }
+
+  /** The compiler does not copy {@code @Column} to a parameter of a record's constructor. */
+  private static @Nullable Field findComponentField(AnnotatedParameter parameter) {
+    Class<?> owner = parameter.getDeclaringClass();
+    return owner.isRecord() ? ReflectionUtils.findField(owner, getPropertyName(parameter)) : null;
+  }
+
+  /** The usual setter of a boolean field {@code isActive} is {@code setActive}. */
+  private static @Nullable Field findFlagField(Annotated member) {
+    if (!(member instanceof AnnotatedMethod method)) {
+      return null;
+    }
+    String javaName = getPropertyName(method);
+    return ReflectionUtils.findField(method.getDeclaringClass(), javaName) == null
+        ? ReflectionUtils.findField(
+            method.getDeclaringClass(), "is" + StringUtils.capitalize(javaName))
+        : null;
+  }
+
   @Override
   public @Nullable List<PropertyName> findPropertyAliases(Annotated member) {
     List<PropertyName> columnNames = listJpaColumnNames(member);
     if (!columnNames.isEmpty()) {
-      return columnNames.stream()
-          .skip(1)
-          .filter(alias -> !shadowedAliases.contains(alias.getSimpleName()))
+      return Stream.concat(
+              columnNames.stream()
+                  .skip(1)
+                  .filter(alias -> !shadowedAliases.contains(alias.getSimpleName())),
+              Stream.ofNullable(super.findPropertyAliases(member)).flatMap(List::stream))
           .toList();
     }
     PropertyName explicitName = findNameForDeserialization(member);
@@ -157,12 +197,10 @@ final class ColumnAliasIntrospector extends JacksonAnnotationIntrospector {
             && javaName.length() > 1
             && Character.isUpperCase(javaName.charAt(1));
     Stream<String> aliases = listAliases(javaName, needsColumnAlias);
-    // The usual setter of a boolean field isActive is setActive.
-    String flagName = "is" + StringUtils.capitalize(javaName);
-    if (member instanceof AnnotatedMethod method
-        && ReflectionUtils.findField(method.getDeclaringClass(), javaName) == null
-        && ReflectionUtils.findField(method.getDeclaringClass(), flagName) != null) {
-      aliases = Stream.concat(aliases, listAliases(flagName, /* needsColumnAlias= */ true));
+    Field flagField = findFlagField(member);
+    if (flagField != null) {
+      aliases =
+          Stream.concat(aliases, listAliases(flagField.getName(), /* needsColumnAlias= */ true));
     }
     return aliases
         .filter(alias -> !shadowedAliases.contains(alias))
@@ -177,7 +215,7 @@ final class ColumnAliasIntrospector extends JacksonAnnotationIntrospector {
         .filter(alias -> needsColumnAlias || !alias.equals(columnName));
   }
 
-  private static String getPropertyName(Annotated member) {
+  static String getPropertyName(Annotated member) {
     if (member instanceof AnnotatedParameter parameter) {
       return ((Executable) parameter.getMember()).getParameters()[parameter.getIndex()].getName();
     }

@@ -2,6 +2,7 @@ package dev.fencecache.spring;
 
 import static java.lang.reflect.Modifier.isFinal;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
@@ -128,6 +129,14 @@ final class ColumnCheckingDeserializer extends DelegatingDeserializer {
       SettableBeanProperty property = bean.findProperty(columnName);
       if (property != null) {
         missingNames.remove(property.getName());
+        if (!columnName.equals(property.getName())
+            && recorder.names.contains(property.getName())
+            && hasAliasBesideColumn(property)) {
+          throw JsonMappingException.from(
+              parser,
+              "the value has both column=%s of @Column and its alias=%s in type=%s; remove @JsonAlias, or one column from the view"
+                  .formatted(property.getName(), columnName, handledType().getName()));
+        }
       } else if (hiddenFieldsByColumn.containsKey(columnName)) {
         throw createHiddenFieldError(parser, hiddenFieldsByColumn.get(columnName));
       }
@@ -142,6 +151,12 @@ final class ColumnCheckingDeserializer extends DelegatingDeserializer {
               .formatted(missingNames, handledType().getName()));
     }
     return value;
+  }
+
+  /** Jackson would choose between the two columns by their order. */
+  private static boolean hasAliasBesideColumn(SettableBeanProperty property) {
+    return !ColumnAliasIntrospector.listJpaColumnNames(property.getMember()).isEmpty()
+        && property.getAnnotation(JsonAlias.class) != null;
   }
 
   private JsonMappingException createHiddenFieldError(JsonParser parser, String fieldName) {

@@ -59,7 +59,7 @@ record EntityAttribute(
                   .map(getter -> createForGetter(getter, ownerType))
               : Stream.of(owner.getDeclaredFields())
                   .filter(EntityAttribute::isPersistent)
-                  .map(field -> createForField(field, ownerType));
+                  .map(field -> createForField(field, field, ownerType));
       declared.forEach(attribute -> attributes.putIfAbsent(attribute.name, attribute));
     }
     attributes.values().forEach(attribute -> attribute.writer.setAccessible(true));
@@ -77,12 +77,43 @@ record EntityAttribute(
       JpaAnnotations.checkSubclass(owner);
       for (Field field : owner.getDeclaredFields()) {
         if (isPersistent(field)) {
-          field.setAccessible(true);
-          attributes.add(createForField(field, type.findSuperType(owner)));
+          AccessibleObject writer = selectWriter(field, type.getRawClass());
+          writer.setAccessible(true);
+          attributes.add(createForField(field, writer, type.findSuperType(owner)));
         }
       }
     }
     return attributes;
+  }
+
+  /** Returns the setter that {@code subclass} has for {@code field}, or else the field. */
+  private static AccessibleObject selectWriter(Field field, Class<?> subclass) {
+    var setterNames = new ArrayList<>(List.of("set" + StringUtils.capitalize(field.getName())));
+    if (field.getName().matches("is[A-Z].*")
+        && ReflectionUtils.findField(
+                subclass, StringUtils.uncapitalize(field.getName().substring(2)))
+            == null) {
+      setterNames.add("set" + field.getName().substring(2));
+    }
+    Method[] setters =
+        ReflectionUtils.getUniqueDeclaredMethods(
+            subclass,
+            method ->
+                setterNames.contains(method.getName())
+                    && method.getParameterCount() == 1
+                    && !Modifier.isStatic(method.getModifiers())
+                    && field.getDeclaringClass().isAssignableFrom(method.getDeclaringClass()));
+    for (Method setter : setters) {
+      if (setter.getParameterTypes()[0] == field.getType()) {
+        return setter;
+      }
+    }
+    if (setters.length > 0) {
+      throw new IllegalArgumentException(
+          "setter=%s must take the type of field=%s"
+              .formatted(setters[0].getName(), field.getName()));
+    }
+    return field;
   }
 
   private static <T extends Member & AnnotatedElement> boolean isPersistent(T member) {
@@ -97,12 +128,13 @@ record EntityAttribute(
         && method.getName().matches("(get|is).+");
   }
 
-  private static EntityAttribute createForField(Field field, JavaType ownerType) {
+  private static EntityAttribute createForField(
+      Field field, AccessibleObject writer, JavaType ownerType) {
     return new EntityAttribute(
         field.getName(),
         resolveType(field.getGenericType(), ownerType),
         field,
-        field,
+        writer,
         ColumnCheckingDeserializer.hasNullableAnnotation(field, field.getAnnotatedType()));
   }
 
@@ -121,7 +153,7 @@ record EntityAttribute(
         getter,
         setter,
         ColumnCheckingDeserializer.hasNullableAnnotation(getter, getter.getAnnotatedReturnType())
-            || (field != null && createForField(field, ownerType).isNullable));
+            || (field != null && createForField(field, field, ownerType).isNullable));
   }
 
   private static JavaType resolveType(Type type, JavaType ownerType) {

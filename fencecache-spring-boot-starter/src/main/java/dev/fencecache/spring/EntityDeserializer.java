@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.module.SimpleDeserializers;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
@@ -48,9 +49,21 @@ final class EntityDeserializer extends JsonDeserializer<Object> {
       }
       // Jackson would ignore a mapping such as @Convert.
       AnnotatedClass members = description.getClassInfo();
-      members.fields().forEach(field -> JpaAnnotations.checkElement(field.getAnnotated()));
-      members.memberMethods().forEach(method -> JpaAnnotations.checkElement(method.getAnnotated()));
+      members.fields().forEach(field -> checkMember(field, description));
+      members.memberMethods().forEach(method -> checkMember(method, description));
       return null;
+    }
+
+    private static void checkMember(AnnotatedMember member, BeanDescription description) {
+      if (JpaAnnotations.findUnsupportedAnnotation(member.getAnnotated()) == null) {
+        return;
+      }
+      // Jackson collects the ignored names together with the properties.
+      description.findProperties();
+      String name = ColumnAliasIntrospector.getPropertyName(member);
+      if (!description.getIgnoredPropertyNames().contains(name)) {
+        JpaAnnotations.checkElement(member.getAnnotated());
+      }
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.springframework.util.ReflectionUtils;
 
 /**
@@ -78,7 +79,7 @@ final class JpaAnnotations {
     }
   }
 
-  /** Checks a plain subclass of a JPA class, whose fields are set without their accessors. */
+  /** Checks a plain subclass of a JPA class, whose fields have the mapping of its columns. */
   static void checkSubclass(Class<?> type) {
     for (Field field : type.getDeclaredFields()) {
       checkElement(field);
@@ -107,8 +108,18 @@ final class JpaAnnotations {
         type, JpaAnnotations::checkElement, method -> method.getReturnType() == void.class);
   }
 
-  /** An application's own annotation can carry a mapping, so its annotations count too. */
   static void checkElement(AnnotatedElement element) {
+    Class<?> type = findUnsupportedAnnotation(element);
+    if (type != null) {
+      throw new IllegalArgumentException(
+          "annotation=%s of %s is not supported"
+              .formatted(
+                  type.getName(), element instanceof Member member ? member.getName() : element));
+    }
+  }
+
+  /** An application's own annotation can carry a mapping, so its annotations count too. */
+  static @Nullable Class<?> findUnsupportedAnnotation(AnnotatedElement element) {
     for (Annotation annotation : element.getDeclaredAnnotations()) {
       Class<?> type = annotation.annotationType();
       Stream<Class<?>> mappingTypes =
@@ -117,12 +128,10 @@ final class JpaAnnotations {
               : Stream.of(type.getAnnotations()).map(Annotation::annotationType);
       if (mappingTypes.anyMatch(
           each -> isMapping(each) && !ALLOWED_NAMES.contains(each.getSimpleName()))) {
-        throw new IllegalArgumentException(
-            "annotation=%s of %s is not supported"
-                .formatted(
-                    type.getName(), element instanceof Member member ? member.getName() : element));
+        return type;
       }
     }
+    return null;
   }
 
   private static boolean isMapping(Class<?> annotationType) {

@@ -4,13 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import jakarta.persistence.Column;
 import jakarta.persistence.Convert;
 import jakarta.persistence.Entity;
+import jakarta.persistence.Lob;
 import jakarta.persistence.PostLoad;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,7 +23,8 @@ import org.springframework.context.support.GenericApplicationContext;
 /** JPA's annotations in a class that is not itself a JPA class. */
 class ColumnAnnotationTest {
   private static final String ROW =
-      "{'price':2500,'sale_price':1900,'saleprice2':1900,'reviews':[{'stars':5}],'title':'Lamp'}";
+      "{'price':2500,'sale_price':1900,'saleprice2':1900,'reviews':[{'stars':5}],'title':'Lamp',"
+          + "'published':true,'active':false}";
 
   @Entity
   static class Product {
@@ -66,9 +71,22 @@ class ColumnAnnotationTest {
     }
   }
 
+  record JsonNamedRecord(@Column(name = "sale_price") @JsonProperty("price") long price) {}
+
+  record AliasedRecord(@Column(name = "absent") @JsonAlias("sale_price") long price) {}
+
+  static final class AliasedField {
+    @Column(name = "absent")
+    @JsonAlias("sale_price")
+    public long price;
+  }
+
   @ParameterizedTest
   @ValueSource(
       classes = {
+        JsonNamedRecord.class,
+        AliasedRecord.class,
+        AliasedField.class,
         ProductPage.class,
         ProductRecord.class,
         LowerCaseRecord.class,
@@ -84,6 +102,132 @@ class ColumnAnnotationTest {
     assertThat(decodeRow(ProductPage.class))
         .extracting("reviews", "name")
         .containsExactly(List.of(new Review(5)), "Lamp");
+  }
+
+  static final class AmbiguousAlias {
+    @Column(name = "price")
+    @JsonAlias("sale_price")
+    public long price;
+  }
+
+  @Test
+  void refusesValueWithColumnAndItsAlias() {
+    assertThatIOException()
+        .isThrownBy(() -> decodeRow(AmbiguousAlias.class))
+        .withMessageContaining("column=price of @Column and its alias=sale_price");
+  }
+
+  static final class FlagBean {
+    @Column(name = "published")
+    private boolean isActive;
+
+    public boolean isActive() {
+      return isActive;
+    }
+
+    public void setActive(boolean value) {
+      isActive = value;
+    }
+  }
+
+  @Test
+  void appliesColumnOfBooleanFieldToItsSetter() throws IOException {
+    assertThat(decodeRow(FlagBean.class)).extracting("active").isEqualTo(true);
+  }
+
+  static final class SetterPage extends Product {
+    String title = "";
+
+    @Column(name = "published")
+    boolean isHidden = true;
+
+    public void setTitle(String value) {
+      title = value + "!";
+    }
+
+    public void setHidden(boolean isPublished) {
+      isHidden = !isPublished;
+    }
+  }
+
+  @Test
+  void callsSettersThatSubclassAdds() throws IOException {
+    assertThat(decodeRow(SetterPage.class))
+        .extracting("title", "isHidden")
+        .containsExactly("Lamp!", false);
+  }
+
+  static final class ConvertingSetterPage extends Product {
+    String title = "";
+
+    public void setTitle(long value) {
+      title = Long.toHexString(value);
+    }
+  }
+
+  @Test
+  void refusesSubclassSetterOfOtherType() {
+    assertThatIOException()
+        .isThrownBy(() -> decodeRow(ConvertingSetterPage.class))
+        .withMessageContaining("setter=setTitle must take the type of field=title");
+  }
+
+  static final class IgnoredField {
+    public long price;
+    @JsonIgnore @Lob public @Nullable String longNotes;
+  }
+
+  static final class IgnoredGetter {
+    public long price;
+    @Lob private @Nullable String title;
+
+    @JsonIgnore
+    public @Nullable String getTitle() {
+      return title;
+    }
+
+    public void setTitle(String value) {
+      title = value;
+    }
+  }
+
+  record IgnoredComponent(long price, @JsonIgnore @Lob String longNotes) {}
+
+  @ParameterizedTest
+  @ValueSource(classes = {IgnoredField.class, IgnoredGetter.class, IgnoredComponent.class})
+  void allowsAnyMappingOnIgnoredProperty(Class<?> type) throws IOException {
+    assertThat(decodeRow(type)).extracting("price").isEqualTo(2500L);
+  }
+
+  static final class IgnoredColumn {
+    @JsonIgnore
+    @Column(name = "notes")
+    @Lob
+    private String title = "initial";
+
+    public String getTitle() {
+      return title;
+    }
+
+    public void setTitle(String value) {
+      title = value;
+    }
+  }
+
+  @Test
+  void skipsSetterOfIgnoredFieldWithColumn() throws IOException {
+    assertThat(decodeRow(IgnoredColumn.class)).extracting("title").isEqualTo("initial");
+  }
+
+  record LobRecord(@Lob String title) {}
+
+  static final class WriteOnlyConverted {
+    @JsonIgnore @Convert String title = "";
+
+    @JsonProperty
+    public void setTitle(String value) {
+      title = value;
+    }
   }
 
   @Entity
@@ -106,7 +250,14 @@ class ColumnAnnotationTest {
   record ConvertedRecord(@Convert String title) {}
 
   @ParameterizedTest
-  @ValueSource(classes = {CallbackPage.class, RenamingPage.class, ConvertedRecord.class})
+  @ValueSource(
+      classes = {
+        CallbackPage.class,
+        RenamingPage.class,
+        ConvertedRecord.class,
+        LobRecord.class,
+        WriteOnlyConverted.class
+      })
   void refusesAnnotationThatWouldHaveNoEffect(Class<?> type) {
     assertThatIOException().isThrownBy(() -> decodeRow(type)).withMessageContaining("annotation=");
   }
