@@ -275,3 +275,92 @@ The last five rows are from `/proc/stat` and `/proc/loadavg`. The former samples
 Slow reads wait for a core, and not for the disk or the protocol: the generators' own lateness is 2.6 to 3.5 ms at p99 in the sale, and 6.6 to 7.3 ms while the zone returns. There, about 30 threads wait on average, because [eleven JVMs and two servers start](zone-return.md) on the same cores.
 
 **Database reads are 2.6 times the release's**, 68 per 1,000 keys against 26, and the target is twice. About five sixths of them are batched refreshes, which each cost about a quarter of a miss.
+
+## Fourth measurement (7d04918b)
+
+59 new machines in the third measurement's layout. Every run has [the cheaper checker](deferred-versions.md), also those of ea6ee852. "Weight" means that the primary's origin had its autogroup at nice -10, as in the third measurement. Every figure is a single run.
+
+**The primary's machine changed its speed between runs.** The same `steady` phase took its backends 2.4 to 4.6 cores, mostly without steal time. Only runs with a similar figure can be compared.
+
+| Run, in order | Weight | Backends' cores in `steady` | Failed reads, %: `sale`, worst phase | Reads within 10 ms, worst phase | Writes within 100 ms: `sale`, worst phase |
+|---|---|---|---|---|---|
+| dec09b84, before [the fixes for saturation](saturated-primary.md) | No | 2.4 | 19.0, 93.7 | 2.8 | 40.1, 2.2 |
+| ea6ee852 | No | 2.5 | 3.0, 44.0 | 29.6 | 53.1, 0.2 |
+| `--system none` | | 1.1 | | | 100.0, 100.0 |
+| **7d04918b** | Yes | 2.4 | 0.00, 0.66 | 82.5 | 15.6, 0.0 |
+| ea6ee852 | Yes | 4.6 | 1.0, 78.6 | 13.9 | 0.0, 0.0 |
+| 7d04918b | No | 3.3 | 9.2, 31.2 | 31.8 | 0.5, 0.0 |
+| `--system echo`, up to `sale` | No | 2.0 | 0.00 | 38.5 | 95.4 |
+| ea6ee852, the phases before `zone_loss` | Yes | 3.1 | 0.10, 41.4 | 30.4 | 2.3, 0.0 |
+
+So no pair has both the same weight and the same speed, and the fall in failed reads is the code's and the weight's together. Without the weight, 7d04918b failed fewer reads in its worst phase than ea6ee852 did, on a slower primary, and more in `sale`. The first row shows that the bug fixes had made a saturated primary much worse, which no run on one machine had shown.
+
+The first six runs had no violation, in 62 to 121 million answers each. The last is invalid from `zone_loss` on, and reported 15 answers of ea6ee852 whose bytes belonged to another version. Twelve clients of the lost zone had exited, because they learned too late that others would send their requests. All printed violations follow that, so writes were probably sent twice. The logs were not kept, so that is inferred.
+
+| One second of the sale, in `backlog` | Limit | Measured | Ratio |
+|---|---|---|---|
+| Time of the primary's machine, without its steal time | 0.49 s | 0.79 s, and 0.81 for ea6ee852 | 1.6 |
+| Its backends' cores | 2.0 | 4.2, and 4.4 for ea6ee852 | 2.1 |
+| Reads later than 10 ms, in `sale` | 24%: the echo's 61%, for 39% remote keys | 11.4% | 0.5 |
+
+| Phase | Reads within 10 / 50 ms, % | Failed, % | Median and p99, ms | On time at the median, 90% and last machine, % | Writes within 100 ms, % | Visibility p99, ms | Primary's busy cores |
+|---|---|---|---|---|---|---|---|
+| `steady` | 93.4 / 99.83 | 0.00 | 0.7, 29 | 98, 72, 61 | 99.9 | 116 | 4.6 |
+| `sale` | 88.6 / 96.92 | 0.00 | 1.1, 154 | 92, 75, 57 | 15.6 | 242 | 7.0 |
+| `hot_keys` | 91.8 / 97.84 | 0.00 | 0.6, 96 | 94, 79, 68 | 1.8 | 244 | 7.1 |
+| `backlog` | 92.3 / 99.45 | 0.00 | 0.7, 38 | 97, 67, 60 | 85.3 | 184 | 6.3 |
+| `replica_lag` | 89.4 / 97.60 | 0.02 | 0.8, 135 | 94, 65, 59 | 71.2 | 183 | 6.7 |
+| `cache_restart` | 91.1 / 99.41 | 0.00 | 0.7, 37 | 95, 78, 62 | 64.2 | 148 | 6.3 |
+| `all_failures` | 84.0 / 92.68 | 0.66 | 1.3, 342 | 88, 72, 59 | 0.0 | 506 | 6.9 |
+| `zone_degraded` | 89.5 / 97.34 | 0.13 | 0.7, 142 | 92, 75, 66 | 44.6 | 229 | 6.6 |
+| `zone_loss` | 88.4 / 98.94 | 0.00 | 0.9, 52 | 94, 67, 50 | 96.2 | 144 | 6.1 |
+| `zone_return` | 82.5 / 95.12 | 0.19 | 1.1, 241 | 94, 52, 46 | 65.1 | 457 | 6.5 |
+| `recovery` | 87.6 / 98.29 | 0.01 | 0.7, 77 | 93, 64, 59 | 0.0 | 260 | 7.0 |
+
+Plain PostgreSQL's machine had 3.8 to 4.3 busy cores in the phases from `sale` on. In `all_failures`, 60% of the writes timed out.
+
+Percent of each role's core time in `backlog`, from `/proc` once a second. Sending is every process that is not ours or PostgreSQL's, which is mostly the tunnel. The two sources differ by up to 8 points.
+
+| Role | Computing | Sending | The runner | Disk wait | Steal | Idle | Runnable threads |
+|---|---|---|---|---|---|---|---|
+| Primary, plain PostgreSQL | 28 | 23 | 1 | 1 | 1 | 47 | 9 |
+| Primary | 61 | 18 | 1 | 0 | 0 | 19 | 29 |
+| Standbys | 32 | 15 | 1 | 1 | 1 | 51 | 5 |
+| Relays | 8 | 19 | 2 | 0 | 4 | 68 | 2 |
+| Cache nodes | 13 | 30 | 1 | 0 | 7 | 51 | 5 |
+| Load machines | 31 | 29 | 2 | 0 | 6 | 35 | 8 |
+
+- **Writers wait for each other.** In `backlog`, 45 waited for `WALWrite`, 17 for `BufferContent` and 14 for a row, against 6, 0 and 0 with plain PostgreSQL. In `sale` those were 84, 62 and 41.
+- **The last machines had the most steal time**, 21% to 45%, with a correlation of -0.90 to -0.99 until `zone_loss`. In `zone_return` the last one was 93% busy with its cold clients, whose schedule was 860 ms late at p99.
+- **While the standbys lagged**, the cache nodes deferred 13,000 to 16,000 refreshes a second, and the primary read 11,000 keys a second.
+
+### Each change by itself
+
+| Change | Its own gain |
+|---|---|
+| [The checker's versions](deferred-versions.md), which are the runner's cost | 2,030 to 430 million instructions a second, and 0.5 cores of the primary at scale 0.5 |
+| [Shared batches for the runner's audits](saturated-primary.md#the-stream) | A relay's highest lag fell from 5.6 s to 1.4 and 1.7 on two saturated cores. Users without audits gain nothing. |
+| [A shorter row trigger](postgres-statement-triggers.md) | 2,400 to 2,240 million |
+| [Larger chunks in the cleanup](postgres-cleanup-cost.md#larger-chunks) | 1,620 to 1,370 million |
+| [Fewer rounds](postgres-cleanup-cost.md#fewer-rounds) | 1,130 to 560 million, computed. A saturated primary gains nothing. |
+| [A leaner read, and kept settings](postgres-read-cost.md) | 724 to 539 thousand instructions for one key |
+| [Merged misses](postgres-read-cost.md) | 17% to 35% of the backends' time for misses, for 0.5 to 0.7 ms more at the median |
+| [Deferred refreshes](refreshes.md) | 54 to 32 keys at the primary per 1,000 read, while standbys lag |
+| [Four unread refreshes](refreshes.md) | 10.8 to 7.7 misses per 1,000 keys after 75 s of the sale |
+| [The warm-up of a starved client](cold-clients.md) | Fewer failed reads in a driver of our own, and no measurable gain in `zone_return` |
+| [Timers and zone filters](steady-cpu.md) | Up to 3% of a client's event loop, and 8 ms a second per cache node |
+
+Built and reverted: a statement trigger, refreshing only after two hits, first fills that share packets, and a longer backlog in the client. Their entries name the commits.
+
+### Layouts that were not tuned
+
+`--scale 0.1` on 24 vCPUs, while other work used the machine's other 8. Two alternating runs each. The first three have 80 nodes and the built-in store, and the last has 16 nodes on PostgreSQL. No read failed, and none broke a promise.
+
+| Phase | On time, %: ea6ee852 | 7d04918b | Cores: ea6ee852 | 7d04918b |
+|---|---|---|---|---|
+| `rolling_restart` | 99.79, 99.84 | 99.88, 99.77 | 15.9, 15.8 | 15.9, 16.1 |
+| `flat_popularity`: `lag_and_restart` | 99.08, 98.73 | **98.36, 98.45** | 13.1, 13.0 | 13.7, 13.1 |
+| `small_memory`: `backlog_and_restart` | 98.48, 98.28 | 98.61, 98.66 | 11.1, 13.0 | 11.9, 12.1 |
+| `catalog_sale`: `sale` | 99.97, 99.99 | **99.88, 99.84** | 12.6, 13.4 | 13.7, 13.6 |
+
+The bold figures are worse in both runs. Neither cause was found. In the first, the late reads fall in the two seconds in which the killed nodes start. In the second, [edit keys](postgres-edit-keys.md) and merged misses are the suspects.
