@@ -364,3 +364,40 @@ Built and reverted: a statement trigger, refreshing only after two hits, first f
 | `catalog_sale`: `sale` | 99.97, 99.99 | **99.88, 99.84** | 12.6, 13.4 | 13.7, 13.6 |
 
 The bold figures are worse in both runs. Neither cause was found. In the first, the late reads fall in the two seconds in which the killed nodes start. In the second, [edit keys](postgres-edit-keys.md) and merged misses are the suspects.
+
+### One machine
+
+The command of [the earlier runs](#one-machine-d5a8ac6f), three times each and alternately. The manual has [every phase](../docs/benchmarks.md#the-marketplace-on-one-machine). The first run of ea6ee852 lost up to 10% to steal time.
+
+| | ea6ee852 | 7d04918b |
+|---|---|---|
+| Cores in `sale` | 22.9, 20.1, 19.7 | 20.8, 20.5, 19.8 |
+| Of those, the primary with its origin | 4.38, 4.22, 4.11 | 4.14, 4.12, 4.04 |
+| The standbys with theirs | 7.44, 5.17, 5.02 | 5.31, 5.21, 5.03 |
+| Clients with their generators | 7.04, 6.82, 6.71 | 7.26, 7.13, 6.86 |
+| Cache nodes | 3.58, 3.52, 3.46 | 3.73, 3.62, 3.54 |
+| Cores in `zone_loss` | 16.8, 15.7, 15.6 | 17.2, 14.5, 14.5 |
+| Reads on time in `zone_return`, % | 89.7, 98.5, 98.2 | 95.6, 98.8, 97.8 |
+| Writers' reads of their own edit on time in `sale`, % | 59.2, 99.8, 99.6 | **98.4, 98.8, 99.2** |
+| p99 of writes in `sale`, ms | 68, 24, 25 | **33, 31, 30** |
+
+**The product's changes gained nothing measurable in `sale`.** The whole run took 2% less CPU time. The bold figures are worse: writes include a probe, which the limit on rounds delays, and a writer's read waits for other misses.
+
+### Targets
+
+| Measure | ea6ee852 | Now | Target | |
+|---|---|---|---|---|
+| The product's write instructions per second of the sale, millions | 4,960; [3,730 was an undercount](postgres-cleanup-cost.md) | 4,700 counted, or 4,120 at the limit on rounds | 2,300 | Missed |
+| Scale 1: the primary's CPU against plain PostgreSQL, in `backlog` | 1.9, or 1.65 with the cheaper checker | 1.60 | 1.4 | Missed |
+| There, writes within 100 ms, worst phase | 0% | 0% | 99% | Missed |
+| There, failed reads, worst phase | 3.4% on other machines | 0.66% | 0.1% | Missed |
+| Database reads per 1,000 keys in `sale` | 68 | 68 | 35 | Missed |
+| One machine: cores in `sale` | 20.1 with the cheaper checker | 20.5 | 15 | Missed |
+| There, reads on time in the worst phase | 89.7% to 98.5% | 95.6% to 98.8% | 99.9% | Missed |
+
+### What still stands in the way
+
+- **A row trigger.** It is over half of the write instructions, and [a statement trigger can silently miss writes](postgres-statement-triggers.md) on every release that we tried. The backends need twice plain PostgreSQL's CPU, so 8 cores have no reserve after a checkpoint. Our tables write only [9% of the full-page images](postgres-cleanup-cost.md#wal).
+- **Most written rows are read.** Even an ideal policy needs [47 database reads per 1,000 keys](refreshes.md#the-floor-is-47-and-not-35), and about 7 more for writers' own reads and absent keys. The 26 of 2121c4d only postponed misses.
+- **Packets.** About half of each event loop's time [follows read packets](steady-cpu.md), and only a longer delay would merge more.
+- **Starting JVMs.** [Nine compiler and memory options](zone-return.md) saved no CPU time. A returning client's compilers take half of its process's time.
