@@ -317,7 +317,7 @@ The first six runs had no violation, in 62 to 121 million answers each. The last
 | `zone_return` | 82.5 / 95.12 | 0.19 | 1.1, 241 | 94, 52, 46 | 65.1 | 457 | 6.5 |
 | `recovery` | 87.6 / 98.29 | 0.01 | 0.7, 77 | 93, 64, 59 | 0.0 | 260 | 7.0 |
 
-Plain PostgreSQL's machine had 3.8 to 4.3 busy cores in the phases from `sale` on. In `all_failures`, 60% of the writes timed out.
+Plain PostgreSQL's machine had 3.8 to 4.3 busy cores in the phases from `sale` on. With fencecache, 60% of the writes timed out in `all_failures`, and 81% in `recovery`.
 
 Percent of each role's core time in `backlog`, from `/proc` once a second. Sending is every process that is not ours or PostgreSQL's, which is mostly the tunnel. The two sources differ by up to 8 points.
 
@@ -382,6 +382,8 @@ The command of [the earlier runs](#one-machine-d5a8ac6f), three times each and a
 | p99 of writes in `sale`, ms | 68, 24, 25 | **33, 31, 30** |
 
 **The product's changes gained nothing measurable in `sale`.** The whole run took 2% less CPU time. The bold figures are worse: writes include a probe, which the limit on rounds delays, and a writer's read waits for other misses.
+
+One run each on a faster machine confirmed both. With a merge window of 1 ms instead of 3, that read's p99 was 5.2 ms instead of 6.8, as before the change (5.0), and the primary took 3.45 cores instead of 3.44. So at scale 0.5 the window only costs. It stays at 3 ms because it saved 0.17 cores at scale 1's rate of misses, where the primary is the limit. Rounds fell from 310 a second to 244, and the p99 of writes rose from 15 ms to 21.
 
 ### Targets
 
