@@ -40,3 +40,9 @@ CPU time bounds the run. `SharedSecretsIT` took 91 s of it on 32 CPUs and 101 s 
 ## The first idle runs
 
 Two whole runs on an idle 32-core VM took 9.5 minutes each. In the second, `StoreScenarioIT` failed once while ten other clusters were starting: a read ended through the client's watchdog, which checks every 50 ms, instead of through its event loop. The likely cause is that the loop waited for a CPU just as the read timed out; the same failure appeared ten times at a load average of 200. The test is unchanged. The runner now gives both scenario classes 14 cores and a higher priority.
+
+## A client that had not started
+
+The test of a client that restarts during an outage failed once beside other load: second 7 of its run had no read. The runner excludes a killed client's requests until it can take them. That takes the 0.5 s of the fault, the JVM's start, and the client's whole warm-up of 3 s, since the cluster is down. On an idle machine the first read is at 4.4 s, so the test fails if the JVM needs about 4 s more.
+
+With 24 busy processes on its four CPUs, the test failed at that assertion in one run of one. It is now the class `RestartedClientIT`, with the same workload and assertions, and has the scenario classes' cores and priority. It then passed beside the same load, also in one run. Ending the exclusion after a fixed time was rejected, because it would change every published score.

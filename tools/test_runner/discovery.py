@@ -16,8 +16,12 @@ CLASSPATH_FILE = "target/test-classpath.txt"
 # What an integration test class needs, by module. The others start a cluster of processes.
 CORE_COUNTS = {"fencecache-postgres": 1, "fencecache-simulator": 1, "fencecache-store": 3}
 CLUSTER_CORE_COUNT = 3
-# These fail if a client's event loop waits for a CPU while a call times out, so they get idle cores and precedence.
-LATENCY_SENSITIVE_JOBS = {"fencecache-cli/StoreScenarioIT", "fencecache-cli/PostgresScenarioIT"}
+# These fail if a client waits for a CPU while it starts or a call times out, so they get idle cores and precedence.
+LATENCY_SENSITIVE_JOBS = {
+    "fencecache-cli/StoreScenarioIT",
+    "fencecache-cli/PostgresScenarioIT",
+    "fencecache-tools/RestartedClientIT",
+}
 LATENCY_SENSITIVE_CORE_COUNT = 14
 JVM_OPTIONS = [
     "-enableassertions",

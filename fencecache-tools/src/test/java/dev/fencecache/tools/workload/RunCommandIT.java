@@ -9,7 +9,6 @@ import dev.fencecache.server.admin.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -66,25 +65,6 @@ class RunCommandIT {
     assertThat(report.requiredAt("/violation_counts/p2").asLong()).isPositive();
     assertThat(report.requiredAt("/violation_counts/p3").asLong()).isPositive();
     assertThat(report.at("/violation_counts/p1").asLong()).isZero();
-  }
-
-  @Test
-  void scoresTheRequestsOfAClientThatRestartsWhileTheClusterIsDown() throws IOException {
-    String output =
-        CommandResult.runCommand(
-                "run",
-                "src/test/resources/workloads/restart_in_outage.json",
-                "--output",
-                outputDirectory)
-            .assertSuccess();
-
-    JsonNode report = readReport();
-    long excludedCount = report.requiredAt("/phases/0/excluded_request_count").asLong();
-    assertThat(excludedCount).isPositive();
-    assertThat(output)
-        .contains(String.format(Locale.ROOT, "%,d requests of killed", excludedCount));
-    assertThat(report.requiredAt("/phases/0/seconds/7/read_request_count").asLong()).isPositive();
-    assertThat(report.required("score").asDouble()).isLessThan(0.5);
   }
 
   @Test
