@@ -1,16 +1,18 @@
 # The rollback of a large load stopped the calls of all tables
 
 - **Found by:** a tester of the fixes to views and listings.
-- **How it showed:** after the rollback of 3 million products with five listings, no probe succeeded for 6 s on a busy machine.
-- **Cause:** the ranges of ended transactions included the aborted ones, so one round visited every dead row, for 0.18 s per million. The outbox is read through the same ranges.
-- **Fix:** `list_ended_ranges` omits an aborted id that the earlier snapshot lists as open. An idle listing's snapshot is too old for that, so the origin advances it while a transaction is open for over 0.5 s. A round still visits the changes of a transaction that aborts within about 1.5 s.
-- **Test:** `EndedRangesIT.readsNoQueuedChangeOfLongTransactionThatAborted`, `advancesSnapshotPastNoCommittedChange`, `readsNoWriteOfAbortedTransactionThatPreviousBatchLists`.
-- **Cost:** one `pg_xact_status` for each listed id that has ended. With a listing installed, two queries a second; each replaces one row per idle listing if a new long transaction is open.
-- **Open:** `ROLLBACK TO SAVEPOINT` leaves dead rows under a committed id. The outbox's dead rows are visited if no batch was appended while their transaction was open. Both have an expected failure in `test_listing_delays.py`.
+- **How it showed:** after the rollback of 3 million products with five listings, no probe succeeded for 6 s on a busy machine. A first fix left out a rollback to a savepoint, and one without another writer.
+- **Cause:** the ranges of ended transactions included the aborted ones, so one round visited every dead row, for 0.18 s per million rows and listing. The outbox is read through the same ranges.
+- **Fix for listings:** after about 2,000 writes, the trigger puts a transaction's changes into segments. Rounds and steps reach a segment only through its header, an ordinary change. Any rollback removes the headers with their changes, so a round visits one dead header per 8,000 writes. This replaces the origin's poll for long transactions.
+- **Fix for the outbox:** `list_ended_ranges` omits an aborted id that the previous batch lists as open. If 32 MiB of WAL have been written without a batch, the origin causes one.
+- **Tests:** `ChangeSegmentIT`; `EndedRangesIT.readsNoWriteOfAbortedTransactionThatPreviousBatchLists` and `readsNoWriteOfLargeTransactionThatAbortedWithoutOtherWriter`.
+- **Cost:** each write to a listing's table reads one setting. In a large transaction, each also fetches its headers, since any user can forge a setting. The upgrade rebuilds the index of `listing_change`.
+- **Open:** `ROLLBACK TO SAVEPOINT` leaves dead outbox rows under a committed id, and one round visits them. A transaction records about 3 million at most. `test_listing_delays.py` has the expected failure.
 
 | Option that was not built | Why |
 |---|---|
-| The status of every id in the ranges | An idle listing's ranges grow without limit. |
+| The status of every id in the ranges | An idle listing's ranges grow without limit, and a savepoint's rows have a committed id. |
 | A bound on the visited rows | `LIMIT` counts only visible rows. |
-| An empty step in place of `advance_listing_snapshots` | It locks the listing's tables, so a long migration would suspend the listing. |
-| The trigger indexes a large transaction's later rows apart from the ranges | It would also cover both open cases, but needs a counter per transaction in every writer. |
+| Counting the transaction's changes, and suspending the listing above 4,000 | The count's predicate lock would add serialization failures to large `SERIALIZABLE` transactions. A fetch of an own row by its id takes none. |
+| Segments in the outbox | Its index `outbox_order` also serves each commit's lookup of its own writes, and the cursors of pages and of the cleanup. All would have to merge two orders, on the hottest paths. |
+| A batch for each transaction that is open for 0.5 s | It needs a poll of `pg_stat_activity`, and time says nothing about size. |

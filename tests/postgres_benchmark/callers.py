@@ -112,7 +112,7 @@ def run_calls(deployment: Deployment, kind: str, has_ended: Event) -> list[Call]
             due_at = started_at + index / calls_per_s
             time.sleep(max(0, due_at - time.monotonic()))
             futures.append(executor.submit(time_call, index, due_at))
-        return [future.result() for future in futures]
+    return [future.result() for future in futures]
 
 
 @contextlib.contextmanager

@@ -4,12 +4,10 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.runtime.NodeContext;
-import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
 import dev.fencecache.postgres.schema.CachedView;
 import dev.fencecache.postgres.schema.Definition;
 import dev.fencecache.postgres.schema.TableCatalog;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +15,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Gives each outdated listing a {@link ListingWorker}, and lets callers wait until the listings
@@ -26,20 +22,8 @@ import org.slf4j.LoggerFactory;
  * listing.sql}. Confined to the event loop.
  */
 final class ListingMaintainer {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ListingMaintainer.class);
-
   /** A caller that needs this many steps of a listing has it suspended. */
   private static final int MAX_STEP_COUNT = 3;
-
-  /** Bounds the age, and so the size, of an aborted transaction whose changes a round visits. */
-  private static final Duration SNAPSHOT_INTERVAL = Duration.ofMillis(500);
-
-  private static final String ADVANCE_SQL =
-      Sql.wrapInTransaction(
-          "SELECT fencecache.advance_listing_snapshots()",
-          "lock_timeout=200ms",
-          "synchronous_commit=off",
-          "fencecache.is_own_write=on");
 
   private final NodeContext context;
   private final SqlExecutor executor;
@@ -50,33 +34,10 @@ final class ListingMaintainer {
   private final TaskLimiter awaitedLimiter = new TaskLimiter(4);
   private final TaskLimiter behindLimiter = new TaskLimiter(2);
 
-  private long lastAdvanceNanos;
-  private boolean isAdvancing;
-
   ListingMaintainer(NodeContext context, SqlExecutor executor, Sequencer sequencer) {
     this.context = context;
     this.executor = executor;
     this.sequencer = sequencer;
-    lastAdvanceNanos = context.getClock().readNanos();
-  }
-
-  /** Lets rounds skip the changes of a long transaction if it aborts. */
-  void advanceSnapshotsIfDue(TableCatalog catalog) {
-    long nowNanos = context.getClock().readNanos();
-    if (isAdvancing || nowNanos - lastAdvanceNanos < SNAPSHOT_INTERVAL.toNanos()) {
-      return;
-    }
-    lastAdvanceNanos = nowNanos;
-    if (streamListingPrefixes(catalog).findAny().isPresent()) {
-      isAdvancing = true;
-      executor.submitTask(
-          connection -> Sql.runStatements(connection, ADVANCE_SQL),
-          _ -> isAdvancing = false,
-          exception -> {
-            isAdvancing = false;
-            LOGGER.debug("Advancing the listings' snapshots failed and will be retried", exception);
-          });
-    }
   }
 
   /** Follows each successful round. */

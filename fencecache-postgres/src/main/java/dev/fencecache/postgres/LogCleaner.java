@@ -1,5 +1,6 @@
 package dev.fencecache.postgres;
 
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.SlotCounts;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
@@ -48,6 +49,15 @@ final class LogCleaner {
   private static final String COLLECT_SQL =
       wrapStatement("SELECT fencecache.collect_versions(?, 1000) AS has_more");
 
+  /** An edit key is in no page, and this write of one counts in no version. */
+  private static final String REQUEST_BATCH_SQL =
+      wrapStatement(
+          "SELECT fencecache.record_view_write(fencecache.get_edit_prefix(''))"
+              + " WHERE fencecache.has_current_history()");
+
+  /** The WAL of about 100,000 outbox rows. */
+  private static final long MAX_WAL_BYTES_PER_BATCH = 32 << 20;
+
   /** How many tables and views one cleanup starts to sweep, in turn. */
   private static final int SWEEP_COUNT = 16;
 
@@ -57,6 +67,12 @@ final class LogCleaner {
   private @Nullable SlotCounts nextCheckpoint;
   private boolean isRunning;
   private boolean isFolding;
+  private @Nullable LogPosition lastHead;
+
+  /** The end of the WAL when {@code lastHead} was first seen, or a batch was last requested. */
+  private long lastBatchLsn;
+
+  private boolean isRequestingBatch;
 
   // Only the running cleanup uses these.
   private final Set<Definition> unfinishedSweeps = new LinkedHashSet<>();
@@ -106,6 +122,28 @@ final class LogCleaner {
           isFolding = false;
           LOGGER.debug("Folding key_count={} keys failed", keys.length, exception);
         });
+  }
+
+  /**
+   * Causes a batch if much WAL has been written without one. Its snapshot lists a large open
+   * transaction, so that no round visits that transaction's outbox rows if it aborts. See {@code
+   * fencecache.list_ended_ranges}.
+   */
+  void requestBatchIfDue(LogPosition head, long flushedLsn) {
+    if (!head.equals(lastHead)) {
+      lastHead = head;
+      lastBatchLsn = flushedLsn;
+    } else if (!isRequestingBatch && flushedLsn - lastBatchLsn > MAX_WAL_BYTES_PER_BATCH) {
+      lastBatchLsn = flushedLsn;
+      isRequestingBatch = true;
+      executor.submitTask(
+          connection -> Sql.runStatements(connection, REQUEST_BATCH_SQL),
+          _ -> isRequestingBatch = false,
+          exception -> {
+            isRequestingBatch = false;
+            LOGGER.debug("Requesting a batch failed", exception);
+          });
+    }
   }
 
   /** Runs on a JDBC thread for at most about one interval. Returns whether more remains. */

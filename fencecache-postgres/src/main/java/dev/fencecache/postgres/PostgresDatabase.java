@@ -667,8 +667,8 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
       head = sequencer.getLog().getHead();
       replication.onRound(head, status);
       cleaner.foldFrequentKeys(sequencer.getLog());
+      cleaner.requestBatchIfDue(head, status.flushedLsn());
       listingMaintainer.resumeWorkers();
-      listingMaintainer.advanceSnapshotsIfDue(catalogCache.getCatalog());
       applyDecision();
       context.execute(replication::startBarrierIfNeeded);
     }

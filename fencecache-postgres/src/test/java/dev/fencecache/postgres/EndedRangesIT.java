@@ -59,38 +59,27 @@ class EndedRangesIT extends ListingFixture {
   }
 
   @Test
-  void readsNoQueuedChangeOfLongTransactionThatAborted() throws Exception {
-    installViews(LISTING_VIEW);
+  void readsNoWriteOfLargeTransactionThatAbortedWithoutOtherWriter() throws Exception {
+    installTable("offer");
     TestOrigin origin = startPrimaryOrigin();
-    awaitListings(origin);
+    origin.probe();
     Connection load = beginTransaction(LOAD_SQL);
     String listedSql =
-        "SELECT count(*) FROM fencecache.listing_progress, pg_snapshot_xip(snapshot) id WHERE id = '%s'"
+        "SELECT count(*) FROM fencecache.batch, pg_snapshot_xip(snapshot) id WHERE id = '%s'"
             .formatted(queryLong(load, "SELECT pg_current_xact_id()::text::bigint"));
-    TestOrigin.waitUntil(() -> queryLong(connection, listedSql) == 1);
+    // This advances the WAL as a large load does, and ends no transaction.
+    TestOrigin.waitUntil(
+        () -> {
+          queryLong(load, "SELECT pg_logical_emit_message(false, '', '') - '0/0'");
+          queryLong(load, "SELECT pg_switch_wal() - '0/0'");
+          origin.probe();
+          return queryLong(connection, listedSql) > 0;
+        });
     closeResource(origin);
 
     load.rollback();
 
-    assertThat(countVisitedChanges("fencecache.list_outdated_listings()")).isZero();
-  }
-
-  @Test
-  void advancesSnapshotPastNoCommittedChange() throws Exception {
-    installViews(LISTING_VIEW);
-    TestOrigin origin = startPrimaryOrigin();
-    awaitListings(origin);
-    closeResource(origin);
-    beginTransaction(LOAD_SQL + "; SELECT pg_sleep(0.6)");
-    runSql("DELETE FROM offer WHERE product_id = 1");
-
-    changeOwnSchema("SELECT fencecache.advance_listing_snapshots()");
-
-    assertThat(
-            queryLong(
-                connection,
-                "SELECT cardinality(pending_prefixes) FROM fencecache.list_outdated_listings()"))
-        .isOne();
+    assertThat(countVisitedWrites()).isZero();
   }
 
   @Test
@@ -103,11 +92,13 @@ class EndedRangesIT extends ListingFixture {
 
     load.rollback();
 
-    assertThat(
-            countVisitedEntries(
-                "outbox_order",
-                "fencecache.list_writes((SELECT snapshot FROM fencecache.batch ORDER BY position DESC LIMIT 1), pg_current_snapshot())"))
-        .isZero();
+    assertThat(countVisitedWrites()).isZero();
+  }
+
+  private long countVisitedWrites() throws SQLException {
+    return countVisitedEntries(
+        "outbox_order",
+        "fencecache.list_writes((SELECT snapshot FROM fencecache.batch ORDER BY position DESC LIMIT 1), pg_current_snapshot())");
   }
 
   private long countVisitedChanges(String call) throws SQLException {

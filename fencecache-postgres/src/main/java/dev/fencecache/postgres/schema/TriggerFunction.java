@@ -66,6 +66,7 @@ final class TriggerFunction {
   private final List<Use> uses;
 
   private final List<EditSource> editSources;
+  private final ChangeSegments segments;
 
   /** {@code primaryKeyNames} is empty unless the table has a primary key that can be hashed. */
   TriggerFunction(
@@ -77,6 +78,13 @@ final class TriggerFunction {
             .filter(use -> use.source.table().equals(table))
             .sorted(Comparator.comparing(Use::kind))
             .toList();
+    segments =
+        new ChangeSegments(
+            uses.stream()
+                .filter(use -> use.kind == Kind.LISTING)
+                .map(use -> use.definition.keyPrefix())
+                .distinct()
+                .toList());
     Source tableSource =
         !uses.isEmpty() && uses.getFirst().kind == Kind.TABLE ? uses.getFirst().source : null;
     List<Source> viewSources =
@@ -134,11 +142,12 @@ final class TriggerFunction {
         written_key pg_catalog.text;
         next_write_id pg_catalog.int8;
         matched_id pg_catalog.oid;
+        segment_id pg_catalog.int8;
       BEGIN
       %9$s\
         IF %17$spg_catalog.int4eq(pg_catalog.int4mod(pg_catalog.int4(
              pg_catalog.date_part('microseconds', pg_catalog.clock_timestamp())), %18$s), 0) THEN
-          PERFORM fencecache.enforce_size_limits(%1$s, %6$s, 100);
+          PERFORM fencecache.enforce_size_limits(%1$s, %6$s, 100)%19$s;
         END IF;
         IF %10$s AND %11$s THEN
           IF fencecache.has_bulk_write(%1$s) THEN
@@ -181,7 +190,8 @@ final class TriggerFunction {
             formatKeyArray(
                 use -> Sql.quoteLiteral(use.definition.keyPrefix()), EditSource::createFallbackKey),
             hasView ? "" : createLengthTest("written_key") + " OR ",
-            SIZE_CHECK_INTERVAL);
+            SIZE_CHECK_INTERVAL,
+            segments.createRenewalCall());
   }
 
   /** Returns an SQL array in the order of {@code keys}: the table, views, edit keys, listings. */
@@ -334,6 +344,7 @@ final class TriggerFunction {
       statements.append(
           createViewInsert("keys[%s:%s]".formatted(2 * firstIndex + 1, 2 * listingIndex)));
     }
+    statements.append(segments.createLookup("keys[%s:]".formatted(2 * listingIndex + 1)));
     for (int keyIndex = 2 * listingIndex;
         keyIndex < 2 * (uses.size() + editSources.size());
         keyIndex++) {
@@ -341,7 +352,7 @@ final class TriggerFunction {
       statements.append(
           """
         IF keys[%1$s] IS NOT NULL THEN
-          INSERT INTO fencecache.listing_change VALUES (pg_catalog.pg_current_xact_id(), %2$s, %3$s, keys[%1$s]);
+          INSERT INTO fencecache.listing_change VALUES (pg_catalog.pg_current_xact_id(), %2$s, %3$s, keys[%1$s], segment_id);
         END IF;
       """
               .formatted(

@@ -15,6 +15,12 @@ CREATE INDEX outbox_keys ON fencecache.outbox (key, is_view, write_number, write
 ALTER INDEX fencecache.outbox_keys SET (deduplicate_items = off);
 ALTER INDEX fencecache.outbox_order SET (deduplicate_items = off);
 
+-- A large transaction's later changes have a segment_id. The segment's header has none, and has the source_index -1
+-- and that id in key. See renew_change_segment.
+ALTER TABLE fencecache.listing_change ADD segment_id bigint;
+DROP INDEX fencecache.listing_change_order;
+CREATE INDEX listing_change_order ON fencecache.listing_change (key_prefix, segment_id, transaction_id);
+
 -- The sizes of outbox and listing_change as of checkpoint_at. See trim_table.
 ALTER TABLE fencecache.history ADD outbox_bytes bigint, ADD listing_change_bytes bigint;
 UPDATE fencecache.history

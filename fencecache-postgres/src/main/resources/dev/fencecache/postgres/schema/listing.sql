@@ -19,12 +19,18 @@
 -- Only the entries of a current listing are served, and otherwise see begin_bypass. A round that enters
 -- or leaves that state invalidates every key.
 
--- Returns the changes that are visible now and were not in previous_snapshot.
+-- Returns the changes that are visible now and were not in previous_snapshot. A segment's changes precede
+-- its header, so a caller that deletes the first rows leaves none without a header. See renew_change_segment.
 CREATE OR REPLACE FUNCTION fencecache.list_listing_changes(prefix text, previous_snapshot pg_snapshot)
 RETURNS SETOF tid LANGUAGE sql STABLE AS $$
   SELECT change.ctid FROM fencecache.list_ended_ranges(previous_snapshot, pg_current_snapshot()),
+         LATERAL (SELECT ctid, transaction_id, CASE source_index WHEN -1 THEN key::bigint END AS opened_id
+                    FROM fencecache.listing_change
+                   WHERE key_prefix = prefix AND segment_id IS NULL AND transaction_id BETWEEN first_id AND last_id
+                  OFFSET 0) direct,
          LATERAL (SELECT ctid FROM fencecache.listing_change
-                   WHERE key_prefix = prefix AND transaction_id BETWEEN first_id AND last_id OFFSET 0) change
+                   WHERE key_prefix = prefix AND segment_id = opened_id AND transaction_id = direct.transaction_id
+                  UNION ALL SELECT direct.ctid OFFSET 0) change
 $$;
 
 CREATE OR REPLACE FUNCTION fencecache.is_awaited(state text) RETURNS boolean LANGUAGE sql IMMUTABLE AS $$
@@ -32,7 +38,7 @@ CREATE OR REPLACE FUNCTION fencecache.is_awaited(state text) RETURNS boolean LAN
 $$;
 
 CREATE OR REPLACE FUNCTION fencecache.list_listing_requests(prefix text) RETURNS SETOF text LANGUAGE sql STABLE AS $$
-  SELECT key FROM fencecache.listing_change WHERE key_prefix = prefix AND transaction_id = '0'
+  SELECT key FROM fencecache.listing_change WHERE key_prefix = prefix AND segment_id IS NULL AND transaction_id = '0'
 $$;
 
 -- Returns the listings that need a step. A probe's round calls it before it takes its snapshot, which
@@ -220,34 +226,6 @@ BEGIN
   RETURN FOUND;
 END $$;
 
--- Gives each current listing without changes the present snapshot, as an empty step would, if its own does not
--- list a long transaction. After a rollback, list_ended_ranges can then omit that transaction. A snapshot
--- lists an id only once a later one has ended, so this can take two calls.
-CREATE OR REPLACE FUNCTION fencecache.advance_listing_snapshots() RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  -- Without pg_read_all_stats, another role's xact_start is NULL.
-  long_ids CONSTANT xid[] := ARRAY(
-    SELECT backend_xid FROM pg_stat_get_activity(NULL)
-     WHERE datid = fencecache.get_database_id() AND backend_xid IS NOT NULL
-       AND (xact_start IS NULL OR xact_start < clock_timestamp() - interval '500 ms'));
-  progress record;
-BEGIN
-  IF long_ids = '{}' OR NOT fencecache.has_current_history() THEN
-    RETURN;
-  END IF;
-  FOR progress IN
-    SELECT p.* FROM fencecache.listing l, LATERAL (
-             SELECT * FROM fencecache.listing_progress WHERE key_prefix = l.key_prefix ORDER BY step_number DESC LIMIT 1) p
-     WHERE state = 'current' AND NOT long_ids <@ ARRAY(SELECT pg_snapshot_xip(p.snapshot)::xid)
-  LOOP
-    CONTINUE WHEN NOT pg_try_advisory_xact_lock('fencecache.listing_progress'::regclass::integer, hashtext(progress.key_prefix));
-    UPDATE fencecache.listing_progress p SET step_number = step_number + 1, snapshot = pg_current_snapshot()
-     WHERE key_prefix = progress.key_prefix AND step_number = progress.step_number
-       AND NOT EXISTS (SELECT FROM fencecache.list_listing_changes(p.key_prefix, p.snapshot) OFFSET 0);
-  END LOOP;
-  PERFORM fencecache.verify_own_writes();
-END $$;
-
 -- Takes a listing's next changes or roots, at most about chunk_size while it is behind. The same
 -- transaction then has each share applied, and calls end_listing_step. Returns no row if no step can run.
 CREATE OR REPLACE FUNCTION fencecache.begin_listing_step(prefix text, chunk_size integer)
@@ -281,7 +259,8 @@ BEGIN
       RETURN;
     END IF;
     WITH request AS (
-      DELETE FROM fencecache.listing_change WHERE key_prefix = prefix AND transaction_id = '0' RETURNING *)
+      DELETE FROM fencecache.listing_change
+       WHERE key_prefix = prefix AND segment_id IS NULL AND transaction_id = '0' RETURNING *)
     SELECT array_agg(key) INTO first_states FROM request WHERE source_index = 0;
     IF first_states IS NOT NULL THEN
       step.state := CASE WHEN 'clearing' = ANY (first_states || step.state) THEN 'clearing' ELSE 'pruning' END;

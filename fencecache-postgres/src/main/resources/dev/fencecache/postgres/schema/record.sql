@@ -127,6 +127,40 @@ BEGIN
   END IF;
 END $$;
 
+-- One write in about 1,000 to a table of listings calls this. From a transaction's second call, its changes
+-- belong to segments of about 8,000 writes, which rounds and steps find only through a header row.
+-- A rollback, also to a savepoint, removes the later headers, so nothing visits their dead changes.
+-- The table's setting has the row ids of the current headers, and is rolled back with them.
+CREATE OR REPLACE FUNCTION fencecache.renew_change_segment(setting_name text, prefixes text[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  calls_per_segment CONSTANT integer := 8;
+  new_id CONSTANT bigint := fencecache.get_next_write_id();
+  header_ids tid[] := nullif(current_setting(setting_name, true), '');
+BEGIN
+  IF header_ids IS NULL THEN
+    PERFORM set_config(setting_name, '{}', true);
+  ELSIF (header_ids = '{}' OR uuid_hash(gen_random_uuid()) % calls_per_segment = 0)
+        -- A foreign rule would make RETURNING fail; see record_unverified_write.
+        AND current_setting('fencecache.has_bulk_write', true) IS DISTINCT FROM 'on' THEN
+    WITH header AS (
+      INSERT INTO fencecache.listing_change SELECT pg_current_xact_id(), -1, unnest(prefixes), new_id RETURNING ctid)
+    SELECT ARRAY(TABLE header) INTO header_ids;
+    PERFORM set_config(setting_name, header_ids::text, true);
+  END IF;
+END $$;
+
+-- Returns the segment of which header_ids has this transaction's header for each of the distinct prefixes, or NULL.
+-- Any user can change a setting, so each write checks this. A scan by row id takes no predicate lock on own rows.
+CREATE OR REPLACE FUNCTION fencecache.find_change_segment(header_ids text, prefixes text[]) RETURNS bigint
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp
+SET enable_seqscan = off SET enable_tidscan = on SET jit = off AS $$
+BEGIN
+  RETURN (SELECT min(key) FROM (SELECT * FROM fencecache.listing_change WHERE ctid = ANY (header_ids::tid[]) OFFSET 0) header
+           WHERE transaction_id = pg_current_xact_id() AND source_index = -1 AND key_prefix = ANY (prefixes)
+          HAVING count(*) = cardinality(prefixes) AND min(key) = max(key));
+END $$;
+
 CREATE OR REPLACE FUNCTION fencecache.has_bulk_write(prefixes text[]) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
