@@ -165,7 +165,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="scripts/bench-postgres-overload", description=__doc__)
     parser.add_argument(
         "measure", choices=["row_misses", "view_misses", "writers", "synchronous_standby", "asynchronous_standby"])
-    parser.add_argument("--writer-count", type=int, default=128, help="the connections of the measure writers")
+    parser.add_argument("--writer-count", type=int, default=400, help="the connections of the measure writers")
     arguments = parser.parse_args()
     cpus = sorted(os.sched_getaffinity(0))
     if len(cpus) < 4:

@@ -165,7 +165,9 @@ final class ReadLoad {
                 current.addCount(name, 1);
                 current.addCount(name + "_us", latencyMicros);
                 if (error != null) {
-                  current.addCount(name + "_" + error.getClass().getSimpleName(), 1);
+                  String cause =
+                      kind == Kind.HIT ? error.getMessage() : error.getClass().getSimpleName();
+                  current.addCount(name + "[" + cause.replace('"', '\'') + "]", 1);
                 }
               }
               current.pendingCounts.addAndGet(kind.ordinal(), -ids.length);
@@ -175,10 +177,11 @@ final class ReadLoad {
   /** An answer must be the row, and no older than any that the session had before the read. */
   private String checkAnswer(int id, long minVersion, ReadResult result) {
     versions.accumulateAndGet(id, result.getVersion() + 1, Math::max);
+    String expectedStart = "{\"id\":" + id + ",\"square\":" + (long) id * id + ",";
     boolean isCorrect =
         result.isPresent()
             && result.getVersion() >= minVersion
-            && result.decode(Codec.UTF_8).startsWith("{\"id\":" + id + ",\"square\":" + (long) id * id + ",");
+            && result.decode(Codec.UTF_8).startsWith(expectedStart);
     return isCorrect ? "answered" : "wrong";
   }
 }
