@@ -82,6 +82,7 @@ final class CommitQueue {
   private static final class Entry {
     final PendingCommit commit;
     final long byteCount;
+    final long arrivalNanos;
     long queuedAtNanos;
     boolean isRunning;
     boolean hasFailedAlone;
@@ -98,6 +99,7 @@ final class CommitQueue {
     Entry(PendingCommit commit, long nowNanos) {
       this.commit = commit;
       this.byteCount = commit.getByteCount();
+      this.arrivalNanos = nowNanos;
       this.queuedAtNanos = nowNanos;
       this.backoffEndNanos = nowNanos;
     }
@@ -117,6 +119,10 @@ final class CommitQueue {
 
   private final Map<RequestId, Integer> entryCountsByRepeatableId = new HashMap<>();
   private final Map<Pool, Integer> attemptCounts = new EnumMap<>(Pool.class);
+
+  /** The entries with {@link Entry#mustRunAlone}. */
+  private int singleEntryCount;
+
   private long queuedBytes;
   private long groupStartNanos;
   private boolean isGroupStartScheduled;
@@ -145,8 +151,9 @@ final class CommitQueue {
     if (repeatableId != null) {
       entryCountsByRepeatableId.merge(repeatableId, 1, Integer::sum);
     }
-    entry.mustRunAlone =
-        commit.getKeys().size() > MAX_SHARING_ROW_COUNT || hasExclusivePrefix(commit);
+    if (commit.getKeys().size() > MAX_SHARING_ROW_COUNT || hasExclusivePrefix(commit)) {
+      excludeFromGroups(entry);
+    }
     entries.add(entry);
     dependencyIndex.addCommit(entry, commit.getDependencies());
     queuedBytes += entry.byteCount;
@@ -155,6 +162,11 @@ final class CommitQueue {
     } else {
       scheduleGroupStart();
     }
+  }
+
+  private void excludeFromGroups(Entry entry) {
+    singleEntryCount += entry.mustRunAlone ? 0 : 1;
+    entry.mustRunAlone = true;
   }
 
   private boolean hasExclusivePrefix(PendingCommit commit) {
@@ -169,7 +181,9 @@ final class CommitQueue {
   private void addExclusivePrefix(String prefix) {
     if (exclusivePrefixes.put(prefix, prefix.getBytes(StandardCharsets.UTF_8)) == null) {
       context.schedule(EXCLUSIVE_PREFIX_LIFETIME.toNanos(), () -> exclusivePrefixes.remove(prefix));
-      entries.forEach(entry -> entry.mustRunAlone |= hasExclusivePrefix(entry.commit));
+      entries.stream()
+          .filter(entry -> hasExclusivePrefix(entry.commit))
+          .forEach(this::excludeFromGroups);
     }
   }
 
@@ -183,6 +197,11 @@ final class CommitQueue {
   private void refuseOverdueCommits(long nowNanos) {
     List<Entry> overdueEntries =
         entries.stream()
+            // No entry is overdue if one that arrived before it is still young.
+            .takeWhile(
+                entry ->
+                    nowNanos - entry.arrivalNanos > MAX_QUEUE_TIME.toNanos()
+                        || entry.commit.isExpired())
             .filter(
                 entry ->
                     !entry.isRunning
@@ -217,7 +236,7 @@ final class CommitQueue {
   }
 
   private void scheduleSingleStart() {
-    if (!isSingleStartScheduled && !entries.isEmpty()) {
+    if (!isSingleStartScheduled && singleEntryCount > 0) {
       isSingleStartScheduled = true;
       context.execute(this::startSingleCommits);
     }
@@ -276,7 +295,7 @@ final class CommitQueue {
   }
 
   private void scheduleGroupStart() {
-    if (entries.isEmpty()) {
+    if (singleEntryCount == entries.size()) {
       return;
     }
     if (isLightlyLoaded() || attemptCounts.getOrDefault(Pool.GROUP, 0) == 0) {
@@ -401,7 +420,7 @@ final class CommitQueue {
   private void handleResult(Entry entry, Result result) {
     if (result.outcome() == Outcome.NOT_SHAREABLE && result.detail() != null) {
       if (result.detail().isEmpty()) {
-        entry.mustRunAlone = true;
+        excludeFromGroups(entry);
       } else {
         addExclusivePrefix(result.detail());
       }
@@ -424,12 +443,14 @@ final class CommitQueue {
     if (CommitFailure.isIsolationConflict(exception)
         || Sql.hasState(exception, CommitFailure.SUPERSEDED_STATE)) {
       // Only MAX_QUEUE_TIME limits these attempts.
-      entry.mustRunAlone |= ++entry.conflictCount >= MAX_GROUP_CONFLICT_COUNT;
+      if (++entry.conflictCount >= MAX_GROUP_CONFLICT_COUNT) {
+        excludeFromGroups(entry);
+      }
       releaseEntry(entry);
       return;
     }
     boolean isBlocked = Sql.hasState(exception, CommitFailure.LOCK_TIMEOUT_STATE);
-    entry.mustRunAlone = true;
+    excludeFromGroups(entry);
     entry.wasBlocked |= isBlocked;
     if (!isBlocked || pool == Pool.WAITING) {
       entry.commit.handleFailure(exception, () -> requeueEntry(entry));
@@ -453,6 +474,7 @@ final class CommitQueue {
     entry.isRunning = false;
     if (entry.commit.isFinished()) {
       entries.remove(entry);
+      singleEntryCount -= entry.mustRunAlone ? 1 : 0;
       dependencyIndex.removeCommit(entry, entry.commit.getDependencies());
       queuedBytes -= entry.byteCount;
       RequestId repeatableId = entry.commit.findRepeatableId();
