@@ -118,6 +118,14 @@ class RespCommandTest {
                 "-OVERLOADED retry_after_ms=40 full", "-OVERLOADED retry_after_ms=40 full", "$-1"));
   }
 
+  @Test
+  void readsNoFurtherKeyOfCommandAfterOneHasFailed() {
+    client.errorForKey = _ -> new OverloadedException("full", Duration.ofMillis(40));
+
+    assertThat(caller.sendCommands("MGET a b c")).startsWith("-OVERLOADED");
+    assertThat(client.requirements).hasSize(1);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -193,6 +193,7 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
       command.recordHistoryChange();
     } else {
       error = failure;
+      command.recordKeyError(failure);
     }
     command.completeStep();
   }

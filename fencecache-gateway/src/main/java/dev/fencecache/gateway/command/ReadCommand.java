@@ -49,6 +49,7 @@ public final class ReadCommand extends Command {
   private int pendingStepCount;
   private int attemptCount;
   private boolean historyChanged;
+  private boolean failsWithAnyKey;
 
   // Whether each answer met the session floor at a time when every earlier reply had been written.
   // Later rises of that floor come from overlapping calls and need no new read.
@@ -89,6 +90,15 @@ public final class ReadCommand extends Command {
       byteCount += KEY_OVERHEAD_BYTES + keys.get(index).getBytes().length;
     }
     return byteCount;
+  }
+
+  /**
+   * Makes one key's error that of the request, and returns this command. The unsent keys are then
+   * not read, since each window of them could take another timeout.
+   */
+  public ReadCommand failWithAnyKey() {
+    failsWithAnyKey = true;
+    return this;
   }
 
   /** Returns the connection's token, which covers this read while its reply is written. */
@@ -227,6 +237,12 @@ public final class ReadCommand extends Command {
       queue.getClient().read(read.getKey(), requirement, read);
     } else {
       read.onFailure(failure);
+    }
+  }
+
+  void recordKeyError(FenceCacheException error) {
+    if (failsWithAnyKey && failure == null) {
+      failRequest(error);
     }
   }
 

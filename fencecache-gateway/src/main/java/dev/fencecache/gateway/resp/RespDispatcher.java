@@ -174,11 +174,12 @@ final class RespDispatcher {
     return switch (operation) {
       case RespOperation.Read read ->
           new ReadCommand(
-              queue,
-              read.keys(),
-              read.parameters(),
-              totals.getLimits().getMaxReplyBytes(),
-              command -> writeReadReply(read, command));
+                  queue,
+                  read.keys(),
+                  read.parameters(),
+                  totals.getLimits().getMaxReplyBytes(),
+                  command -> writeReadReply(read, command))
+              .failWithAnyKey();
       case RespOperation.Commit commit ->
           new CommitCommand(queue, commit.request(), command -> writeCommitReply(commit, command));
       case RespOperation.Draw draw ->
