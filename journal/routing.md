@@ -98,7 +98,7 @@ The first 12 s of the phase with 16 nodes and 8 clients on 16 vCPUs, three runs 
 | Without precedence for fills of keys with a near entry | 94.4 (94.0-98.9) | 92% | 261 (178-268) |
 | Without the 25 ms limit on the wait for cache nodes | 85.9 (84.1-87.1) | 95% | 569 (358-594) |
 
-The precedence gains less than the calculated 10,000: its total is within the noise, and its tenth second had 7,072 refusals against 7,564. The 25 ms limit trades answers for earlier refusals, and neither variant meets the target of 50 ms. The limit stays; b5b50db has its removal.
+The precedence gains less than the calculated 10,000: its total is within the noise, and its tenth second had 7,072 refusals against 7,564. The 25 ms limit trades answers for earlier refusals, and neither variant meets the target of 50 ms. The limit was [later removed](bugs/refused-misses-failed-hits.md), because it also failed hits.
 
 ## Traffic that grew with clients times nodes
 

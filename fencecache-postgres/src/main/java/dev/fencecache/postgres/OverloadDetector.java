@@ -7,12 +7,12 @@ import java.util.SequencedMap;
 
 /**
  * Distinguishes an overloaded server from a brief stall and from one slow table. Only the first may
- * be reported as {@code OVERLOADED}, which is final and starts a client's backoff for every table.
- * Each method takes constant time. Confined to the event loop.
+ * start a client's backoff, which applies to every table. Each method takes constant time. Confined
+ * to the event loop.
  */
 final class OverloadDetector {
-  /** Refusals are an overload once they have lasted this long, without a gap of this length. */
-  private static final long SUSTAINED_NANOS = Duration.ofSeconds(1).toNanos();
+  /** Refusals are an overload once they have lasted this long. */
+  private static final Duration SUSTAINED_DURATION = Duration.ofSeconds(1);
 
   /** How long a fast statement shows that the server has capacity for its table. */
   private static final long FAST_TABLE_EXPIRY_NANOS = Duration.ofSeconds(10).toNanos();
@@ -22,12 +22,11 @@ final class OverloadDetector {
   /** The time of each table's last statement, if that was fast; the most recent is last. */
   private final SequencedMap<String, Long> fastStatementNanosByPrefix = new LinkedHashMap<>();
 
-  private long firstRefusalNanos;
-  private long lastRefusalNanos;
+  private final RefusalPeriod refusalPeriod;
 
   OverloadDetector(Clock clock) {
     this.clock = clock;
-    lastRefusalNanos = clock.readNanos() - SUSTAINED_NANOS;
+    refusalPeriod = new RefusalPeriod(clock, SUSTAINED_DURATION);
   }
 
   void recordStatement(String keyPrefix, boolean isFast) {
@@ -47,11 +46,6 @@ final class OverloadDetector {
 
   /** Records a refusal that an overload can explain, and returns whether they are sustained. */
   boolean recordRefusal() {
-    long nowNanos = clock.readNanos();
-    if (nowNanos - lastRefusalNanos >= SUSTAINED_NANOS) {
-      firstRefusalNanos = nowNanos;
-    }
-    lastRefusalNanos = nowNanos;
-    return nowNanos - firstRefusalNanos >= SUSTAINED_NANOS;
+    return refusalPeriod.recordRefusal();
   }
 }

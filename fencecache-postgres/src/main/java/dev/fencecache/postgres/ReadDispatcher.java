@@ -351,6 +351,14 @@ final class ReadDispatcher {
   private final class TableQueue extends ReadQueue {
     private final Definition definition;
     private final RequestError tableError;
+
+    /** Names no delay, so that it starts no backoff. */
+    private final RequestError tableOverloadError;
+
+    /** By then the client has made the last retry of a burst's reads that can still succeed. */
+    private final RefusalPeriod refusalPeriod =
+        new RefusalPeriod(context.getClock(), ReadLimit.TIMEOUT);
+
     private final List<Integer> runningKeyCounts = new ArrayList<>();
     private TableState state = TableState.NORMAL;
     private LockLimit lockLimit = LockLimit.NONE;
@@ -364,6 +372,10 @@ final class ReadDispatcher {
       super(context);
       this.definition = definition;
       tableError = createRetriableError(definition.describeName() + " is locked or slow");
+      tableOverloadError =
+          RequestError.of(
+              ErrorCode.OVERLOADED,
+              "too many reads of " + definition.describeName() + " await PostgreSQL");
     }
 
     void updateKeyCost(Measurement statement, boolean mayIncludeLockWait) {
@@ -399,17 +411,21 @@ final class ReadDispatcher {
     }
 
     /**
-     * Returns the error for a new read that this full queue refuses. The primary's {@code
-     * OVERLOADED} makes a client refuse its reads of other tables too. A standby's sends them to
-     * other servers, whereas otherwise only this table's reads go to the primary.
+     * Returns the error for a new read that this full queue refuses. The primary's {@link
+     * #OVERLOAD_ERROR} makes a client refuse its reads of other tables too. A standby's sends them
+     * to other servers, whereas otherwise only this table's reads go to the primary.
      */
     RequestError classifyRefusal(boolean isPrimary) {
-      boolean isOverloaded =
-          state != TableState.LOCKED
-              && (isPrimary
-                  ? isEveryTableSlow() && overloadDetector.recordRefusal()
-                  : !overloadDetector.hasFastTable());
-      return isOverloaded ? OVERLOAD_ERROR : tableError;
+      if (state == TableState.LOCKED) {
+        return tableError;
+      } else if (!isPrimary) {
+        return overloadDetector.hasFastTable() ? tableError : OVERLOAD_ERROR;
+      }
+      boolean isTableOverloaded = refusalPeriod.recordRefusal();
+      if (isEveryTableSlow() && overloadDetector.recordRefusal()) {
+        return OVERLOAD_ERROR;
+      }
+      return isTableOverloaded ? tableOverloadError : tableError;
     }
 
     /** On a standby, one waiting read suffices to notice the end of a lock. */

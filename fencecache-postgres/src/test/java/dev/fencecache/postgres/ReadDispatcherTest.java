@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.ReadLimit;
 import dev.fencecache.postgres.ReadDispatcher.QueryResult;
@@ -38,7 +39,10 @@ class ReadDispatcherTest {
   private static final int CONNECTION_COUNT = 4;
   private static final Answer ANSWER = new Answer(1, null, Answer.NO_VERSION, 1, 1);
 
-  /** {@code status} is "OK", "DECLINED" or an error code. */
+  /** The status of an {@code OVERLOADED} that starts no backoff. */
+  private static final String TABLE_OVERLOADED = "TABLE_OVERLOADED";
+
+  /** {@code status} is "OK", "DECLINED", {@link #TABLE_OVERLOADED} or an error code. */
   private record Outcome(String status, Duration latency) {
     boolean isUseful() {
       return status.equals("OK") && latency.compareTo(ReadLimit.TIMEOUT) < 0;
@@ -213,10 +217,17 @@ class ReadDispatcherTest {
   }
 
   @Test
-  void reportsNoOverloadForFullQueueOfIsolatedTable() {
+  void reportsNoOverloadForBrieflyFullQueueOfIsolatedTable() {
     product.keyCost = Duration.ofMillis(30);
 
-    assertUnavailableButNotOverloaded(product.startReads(400, 5), 5);
+    assertUnavailableButNotOverloaded(product.startReads(400, 2), 2);
+  }
+
+  @Test
+  void startsNoBackoffForSustainedOverloadOfIsolatedTable() {
+    product.keyCost = Duration.ofMillis(30);
+
+    assertOnlyTableOverloaded(product.startReads(400, 5), 5);
   }
 
   @ParameterizedTest
@@ -248,12 +259,12 @@ class ReadDispatcherTest {
   }
 
   @Test
-  void reportsNoOverloadWithSlowRoundsWhileAnotherTableIsFast() {
+  void startsNoBackoffWithSlowRoundsWhileAnotherTableIsFast() {
     roundDuration = Duration.ofMillis(80);
     product.keyCost = Duration.ofMillis(30);
     seller.startReads(1, 5);
 
-    assertUnavailableButNotOverloaded(product.startReads(400, 5), 5);
+    assertOnlyTableOverloaded(product.startReads(400, 5), 5);
   }
 
   @Test
@@ -333,6 +344,18 @@ class ReadDispatcherTest {
   private void assertUnavailableButNotOverloaded(List<Outcome> outcomes, int remainingSeconds) {
     runMillis(remainingSeconds * 1000L + ReadLimit.TIMEOUT.toMillis());
     assertThat(outcomes.stream().map(Outcome::status).distinct()).containsOnly("OK", "UNAVAILABLE");
+  }
+
+  private void assertOnlyTableOverloaded(List<Outcome> outcomes, int remainingSeconds) {
+    runMillis(remainingSeconds * 1000L + ReadLimit.TIMEOUT.toMillis());
+    assertThat(outcomes.stream().map(Outcome::status).distinct())
+        .containsExactly("OK", "UNAVAILABLE", TABLE_OVERLOADED);
+  }
+
+  private static String describeStatus(RequestError error) {
+    return error.code() == ErrorCode.OVERLOADED && error.retryAfterMillis() == 0
+        ? TABLE_OVERLOADED
+        : error.code().name();
   }
 
   private void assertAllUseful(List<Outcome> outcomes, int remainingSeconds) {
@@ -425,7 +448,7 @@ class ReadDispatcherTest {
               startNanos,
               Callback.of(
                   answers -> recorder.accept(answers.getFirst() == null ? "DECLINED" : "OK"),
-                  error -> recorder.accept(error.code().name()))));
+                  error -> recorder.accept(describeStatus(error)))));
     }
 
     /** Applies the timeouts of {@link RowReader}, and adds to {@code results}. */

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates the errors that nodes send. */
 public final class Errors {
+  private static final int DEFAULT_RETRY_AFTER_MILLIS = 25;
+
   private Errors() {}
 
   /** Returns the exception for an error that ends a call, or null if the client should retry. */
@@ -21,7 +23,11 @@ public final class Errors {
     return switch (error.code()) {
       case OVERLOADED ->
           new OverloadedException(
-              error.detail(), Duration.ofMillis(Math.max(1, error.retryAfterMillis())));
+              error.detail(),
+              Duration.ofMillis(
+                  error.retryAfterMillis() > 0
+                      ? error.retryAfterMillis()
+                      : DEFAULT_RETRY_AFTER_MILLIS));
       case NOT_SERVED -> new FreshnessUnprovenException(error.detail());
       case CONFLICT -> new VersionConflictException(error.detail());
       case SUPERSEDED -> new SupersededException(error.detail());

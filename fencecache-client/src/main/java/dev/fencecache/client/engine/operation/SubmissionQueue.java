@@ -98,6 +98,11 @@ public final class SubmissionQueue {
     return Math.max(0, delayableCallCount.getAndSet(0));
   }
 
+  /** Returns whether the operations in progress have over half of the permitted weight. */
+  public synchronized boolean isHalfFull() {
+    return submittedWeight - finishedWeight.get() > maxWeight / 2;
+  }
+
   /** Fails the operations that have not been taken, and all later ones. */
   public void close() {
     var remaining = new ArrayList<Operation>();

@@ -1,5 +1,7 @@
 package dev.fencecache.client.engine.read;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.fencecache.client.engine.freshness.Prober;
 import dev.fencecache.client.engine.loop.DeadlineQueue;
 import dev.fencecache.client.engine.operation.ClientCounters;
@@ -82,6 +84,10 @@ final class OriginRead extends DeadlineQueue.Entry {
   private boolean primaryRefused;
   private boolean substituteTried;
   private @Nullable RequestError overloadError;
+
+  /** The primary's {@code UNAVAILABLE}, which lets the read wait although a replica refused it. */
+  private @Nullable RequestError primaryRetryError;
+
   private boolean finished;
 
   OriginRead(
@@ -145,7 +151,7 @@ final class OriginRead extends DeadlineQueue.Entry {
 
   private void continueAfter(RequestError error) {
     if (!trySendNextCall() && pendingCalls.isEmpty()) {
-      fail(overloadError == null ? error : overloadError);
+      fail(overloadError == null ? error : requireNonNullElse(primaryRetryError, overloadError));
     }
     failIfRefused();
   }
@@ -155,7 +161,7 @@ final class OriginRead extends DeadlineQueue.Entry {
     if (primaryRefused
         && overloadError != null
         && pendingCalls.stream().noneMatch(call -> call.peer.isAvailable())) {
-      fail(overloadError);
+      fail(requireNonNullElse(primaryRetryError, overloadError));
     }
   }
 
@@ -255,6 +261,13 @@ final class OriginRead extends DeadlineQueue.Entry {
     }
   }
 
+  /** An {@code OVERLOADED} without a delay concerns only this read, such as one of a slow view. */
+  private boolean requestsBackoff(RequestError error) {
+    return error.code() == ErrorCode.OVERLOADED
+        && error.retryAfterMillis() > 0
+        && priority != ReadPriority.BACKGROUND;
+  }
+
   private boolean meetsFloor(Answer answer) {
     return answer.historyId() == floor.historyId() && answer.validThrough() >= floor.position();
   }
@@ -314,11 +327,14 @@ final class OriginRead extends DeadlineQueue.Entry {
         prober.reportHistoryMismatch();
       } else if (error.code() == ErrorCode.OVERLOADED && priority != ReadPriority.BACKGROUND) {
         overloadError = error;
+      }
+      if (requestsBackoff(error)) {
         peer.startBackoff(
             TimeUnit.MILLISECONDS.toNanos(Math.min(error.retryAfterMillis(), MAX_BACKOFF_MILLIS)));
       }
       if (replica == null) {
         primaryRefused = true;
+        primaryRetryError = error.code() == ErrorCode.UNAVAILABLE ? error : null;
         router.reportPrimaryError(error);
       } else if (error.code() == ErrorCode.BEHIND) {
         primaryRequired = true;
@@ -375,7 +391,7 @@ final class OriginRead extends DeadlineQueue.Entry {
 
     @Override
     protected void onError(RequestError error) {
-      leaveWindow(error.code() == ErrorCode.OVERLOADED && priority != ReadPriority.BACKGROUND);
+      leaveWindow(requestsBackoff(error));
       super.onError(error);
     }
 

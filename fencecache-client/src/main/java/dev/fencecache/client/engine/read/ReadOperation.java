@@ -38,9 +38,6 @@ final class ReadOperation extends RoutedOperation {
   /** How long the refusal of one attempt waits for another attempt to succeed. */
   private static final long REFUSAL_DELAY_NANOS = Duration.ofMillis(40).toNanos();
 
-  /** How long a read waits for cache nodes while it is likely to be refused anyway. */
-  private static final long OVERLOADED_CACHE_WAIT_NANOS = Duration.ofMillis(25).toNanos();
-
   private static final RequestError UNUSED_LEASE_ERROR =
       RequestError.of(ErrorCode.UNAVAILABLE, "the read no longer needs the lease");
 
@@ -66,7 +63,6 @@ final class ReadOperation extends RoutedOperation {
   private int rejectionCount;
   private long retryBackoffNanos;
   private boolean directReadPending;
-  private boolean cacheWaitLimited;
 
   // Requests to cache nodes, and fills of their leases, that can still produce an answer.
   private int pendingAttemptCount;
@@ -140,18 +136,8 @@ final class ReadOperation extends RoutedOperation {
         return;
       }
     }
-    cacheWaitLimited = priority == ReadPriority.NORMAL && reader.refusalRate.isRefusalLikely();
-    long cacheWaitNanos =
-        cacheWaitLimited ? startedAtNanos + OVERLOADED_CACHE_WAIT_NANOS - clock.readNanos() : 0;
-    boolean cacheWaitEnded = cacheWaitLimited && pendingAttemptCount > 0 && cacheWaitNanos <= 0;
-    if (cacheWaitEnded && pendingFillCount > 0) {
-      return;
-    }
-    Peer cacheNode = cacheWaitEnded ? null : takeNextCacheNode();
+    Peer cacheNode = takeNextCacheNode();
     if (cacheNode != null) {
-      if (cacheWaitLimited) {
-        resumeAfter(Math.max(cacheWaitNanos, OVERLOADED_CACHE_WAIT_NANOS / 5), "no reply arrived");
-      }
       pendingAttemptCount++;
       sendGet(cacheNode, floor, priority);
     } else if (!directReadPending && !tryFallBackOnNearCache()) {
@@ -371,7 +357,6 @@ final class ReadOperation extends RoutedOperation {
   void offerAnswer(Answer received, @Nullable Peer cacheNode) {
     Answer answer = fence == null ? received : fence.extendAnswer(received);
     takeFollowers().forEach(follower -> follower.offerAnswer(answer, cacheNode));
-    reader.refusalRate.recordRead(/* refused= */ false);
     if (isFinished()) {
       return;
     }
@@ -438,6 +423,10 @@ final class ReadOperation extends RoutedOperation {
     FenceCacheException exception = Errors.toFinalException(error);
     if (exception != null) {
       handleRefusal(exception);
+    } else if (error.retryAfterMillis() > 0 && scheduler.queue.isHalfFull()) {
+      // The reads that wait for one table leave half of max_pending_read_count to the others.
+      handleRefusal(
+          new OverloadedException(error.detail(), Duration.ofMillis(error.retryAfterMillis())));
     } else if (!tryFallBackOnNearCache()) {
       forgetTriedNodes();
       resumeAfter(computeRetryDelayNanos(error), error.detail());
@@ -457,14 +446,10 @@ final class ReadOperation extends RoutedOperation {
   }
 
   private void handleRefusal(FenceCacheException error) {
-    // An attempt that outlives its read still counts, so giving up early does not raise the rate.
-    if (pendingAttemptCount == 0) {
-      reader.refusalRate.recordRead(error instanceof OverloadedException);
-    }
     if (tryFallBackOnNearCache()) {
       return;
     }
-    if ((cacheWaitLimited ? pendingFillCount : pendingAttemptCount) == 0 && !directReadPending) {
+    if (pendingAttemptCount == 0 && !directReadPending) {
       fail(error);
     } else {
       failAfter(REFUSAL_DELAY_NANOS, error);

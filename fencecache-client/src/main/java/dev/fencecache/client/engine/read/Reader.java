@@ -43,7 +43,6 @@ public final class Reader {
   final LargeKeys mediumKeys = new LargeKeys(256);
   // The read that is transferring each large value.
   final Map<Key, ReadOperation> leadingReads = new HashMap<>();
-  final RefusalRate refusalRate = new RefusalRate();
   final StreamDelay streamDelay = new StreamDelay();
   final Clock clock;
 
