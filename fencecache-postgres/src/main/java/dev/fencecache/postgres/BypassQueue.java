@@ -12,6 +12,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Schedules the {@link ListingBypass} of each key. A key has at most one running join, and all its
  * waiting reads share the next one, so an expensive key takes one connection at any read rate.
- * {@link ReadAdmission} limits the wait. Confined to the event loop.
+ * Listings take turns, and {@link ReadAdmission} limits the wait of each, so that one listing's
+ * backlog neither delays nor refuses the reads of another. Confined to the event loop.
  */
 final class BypassQueue {
   private static final int MAX_QUERY_COUNT = 4;
@@ -39,10 +42,28 @@ final class BypassQueue {
     }
   }
 
+  /** The waiting and running keys of one listing. */
+  private static final class ListingQueue {
+    final Map<Key, Request> requestsByKey = new LinkedHashMap<>();
+    final Set<Key> runningKeys = new HashSet<>();
+
+    @Nullable Request findNextRequest() {
+      for (var entry : requestsByKey.entrySet()) {
+        if (!runningKeys.contains(entry.getKey())) {
+          return entry.getValue();
+        }
+      }
+      return null;
+    }
+  }
+
   private final Clock clock;
   private final SqlExecutor executor;
-  private final Map<Key, Request> requestsByKey = new LinkedHashMap<>();
-  private final Set<Key> runningKeys = new HashSet<>();
+
+  /** Has no idle queue. The listing that has started a join last comes last. */
+  private final SequencedMap<String, ListingQueue> queuesByPrefix = new LinkedHashMap<>();
+
+  private int queryCount;
   private int readCount;
 
   BypassQueue(Clock clock, SqlExecutor executor) {
@@ -71,72 +92,95 @@ final class BypassQueue {
   }
 
   private void addRead(Behind target, long arrivalNanos, Consumer<Result> handler) {
+    String prefix = target.view().keyPrefix();
+    ListingQueue queue = queuesByPrefix.get(prefix);
     if (readCount >= MAX_READ_COUNT
-        || (!requestsByKey.containsKey(target.key()) && isOverloaded())) {
+        || (queue != null
+            && !queue.requestsByKey.containsKey(target.key())
+            && isOverloaded(queue))) {
       handler.accept(target.block(REFUSAL_CAUSE));
       return;
     }
     readCount++;
     Request request =
-        requestsByKey.computeIfAbsent(target.key(), _ -> new Request(target, arrivalNanos));
+        queuesByPrefix
+            .computeIfAbsent(prefix, _ -> new ListingQueue())
+            .requestsByKey
+            .computeIfAbsent(target.key(), _ -> new Request(target, arrivalNanos));
     request.lastArrivalNanos = arrivalNanos;
     request.handlers.add(handler);
   }
 
-  private boolean isOverloaded() {
-    Request oldest = findNextRequest();
-    return runningKeys.size() == MAX_QUERY_COUNT
+  private boolean isOverloaded(ListingQueue queue) {
+    Request oldest = queue.findNextRequest();
+    return queryCount == MAX_QUERY_COUNT
         && oldest != null
         && ReadAdmission.isOverloaded(
-            clock.readNanos() - oldest.firstArrivalNanos, requestsByKey.size(), MAX_QUERY_COUNT);
+            clock.readNanos() - oldest.firstArrivalNanos,
+            queue.requestsByKey.size(),
+            MAX_QUERY_COUNT);
   }
 
+  /** Prefers the listing with the fewest running joins, so that slow joins get no larger share. */
   private @Nullable Request findNextRequest() {
-    for (var entry : requestsByKey.entrySet()) {
-      if (!runningKeys.contains(entry.getKey())) {
-        return entry.getValue();
+    Request next = null;
+    int minRunningCount = Integer.MAX_VALUE;
+    for (ListingQueue queue : queuesByPrefix.values()) {
+      Request request = queue.findNextRequest();
+      if (request != null && queue.runningKeys.size() < minRunningCount) {
+        next = request;
+        minRunningCount = queue.runningKeys.size();
       }
     }
-    return null;
+    return next;
   }
 
   private void startQueries() {
-    while (runningKeys.size() < MAX_QUERY_COUNT) {
+    while (queryCount < MAX_QUERY_COUNT) {
       Request request = findNextRequest();
       if (request == null) {
-        return;
+        break;
       }
-      requestsByKey.remove(request.target.key());
+      String prefix = request.target.view().keyPrefix();
+      ListingQueue queue = Objects.requireNonNull(queuesByPrefix.get(prefix));
+      queue.requestsByKey.remove(request.target.key());
       if (ReadAdmission.isExpired(clock.readNanos() - request.lastArrivalNanos)) {
         finishRequest(request, request.target.block(REFUSAL_CAUSE));
       } else {
-        runningKeys.add(request.target.key());
-        executor.submitTask(
-            connection -> ListingBypass.readValue(connection, request.target),
-            result -> finishQuery(request, result),
-            exception -> {
-              Blocked blocked = request.target.block(Sql.describeFailure(exception));
-              if (Sql.hasState(exception, "55P03")) {
-                failRequests(blocked);
-              }
-              finishQuery(request, blocked);
-            });
+        queuesByPrefix.putLast(prefix, queue);
+        startQuery(queue, request);
       }
     }
+    queuesByPrefix
+        .values()
+        .removeIf(queue -> queue.requestsByKey.isEmpty() && queue.runningKeys.isEmpty());
   }
 
-  /** The other keys of a locked listing would keep those of other listings waiting. */
-  private void failRequests(Blocked blocked) {
-    for (Request request : List.copyOf(requestsByKey.values())) {
-      if (request.target.view().keyPrefix().equals(blocked.definition().keyPrefix())) {
-        requestsByKey.remove(request.target.key());
-        finishRequest(request, blocked);
-      }
-    }
+  private void startQuery(ListingQueue queue, Request request) {
+    queryCount++;
+    queue.runningKeys.add(request.target.key());
+    executor.submitTask(
+        connection -> ListingBypass.readValue(connection, request.target),
+        result -> finishQuery(queue, request, result),
+        exception -> {
+          Blocked blocked = request.target.block(Sql.describeFailure(exception));
+          if (Sql.hasState(exception, "55P03")) {
+            failRequests(queue, blocked);
+          }
+          finishQuery(queue, request, blocked);
+        });
   }
 
-  private void finishQuery(Request request, Result result) {
-    runningKeys.remove(request.target.key());
+  /** Each other key of a locked listing would take a connection until its lock timeout. */
+  private void failRequests(ListingQueue queue, Blocked blocked) {
+    List<Request> requests = List.copyOf(queue.requestsByKey.values());
+    queue.requestsByKey.clear();
+    requests.forEach(request -> finishRequest(request, blocked));
+  }
+
+  private void finishQuery(ListingQueue queue, Request request, Result result) {
+    queryCount--;
+    queue.runningKeys.remove(request.target.key());
     finishRequest(request, result);
     startQueries();
   }
