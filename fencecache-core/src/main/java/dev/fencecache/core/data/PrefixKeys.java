@@ -24,11 +24,14 @@ public final class PrefixKeys {
     // A shortened prefix covers more keys, which is safe.
     int length = Math.min(prefix.length, Limits.MAX_KEY_BYTES - PREFIX_OFFSET);
     var keys = new Key[Key.SLOT_COUNT];
+    // This tries about nine salts per slot, so only a key that is kept gets its own array.
+    var buffer = ByteBuffer.allocate(PREFIX_OFFSET + length);
+    byte[] bytes = buffer.put(MARKER).putInt(0).put(prefix, 0, length).array();
     for (int salt = 0, keyCount = 0; keyCount < keys.length; salt++) {
-      var bytes = ByteBuffer.allocate(PREFIX_OFFSET + length);
-      Key key = Key.wrap(bytes.put(MARKER).putInt(salt).put(prefix, 0, length).array());
-      if (keys[key.getSlot()] == null) {
-        keys[key.getSlot()] = key;
+      buffer.putInt(MARKER.length, salt);
+      int slot = Key.wrap(bytes).getSlot();
+      if (keys[slot] == null) {
+        keys[slot] = Key.wrap(bytes.clone());
         keyCount++;
       }
     }

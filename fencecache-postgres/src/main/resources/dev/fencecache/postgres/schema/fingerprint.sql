@@ -302,12 +302,14 @@ $$;
 -- Returns the new facts of the triggers and pg_class rows that were rewritten. Writes can have gone
 -- unrecorded in between.
 CREATE OR REPLACE FUNCTION fencecache.list_rewritten_facts(old_facts text[], new_facts text[])
-RETURNS SETOF text LANGUAGE sql STABLE AS $$
+RETURNS SETOF text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN QUERY
   SELECT fact FROM (SELECT unnest(new_facts) EXCEPT SELECT unnest(old_facts)) added (fact)
    WHERE fact ~ '^the (trigger|pg_class row) '
      AND fencecache.parse_table_id(fact) IN (SELECT fencecache.parse_table_id(unnest(old_facts)))
-     AND NOT (starts_with(fact, 'the pg_class row ') AND (SELECT is_catalog_trusted FROM fencecache.installation))
-$$;
+     AND NOT (starts_with(fact, 'the pg_class row ') AND (SELECT is_catalog_trusted FROM fencecache.installation));
+END $$;
 
 -- Returns the differences that can have changed a value, or NULL. A new enum label is in no cached
 -- value. A new partition that is empty now adds no row, whatever it held when it was attached.
@@ -316,8 +318,9 @@ $$;
 -- the one in trigger_columns. A change to a renumbered column's row therefore always counts.
 CREATE OR REPLACE FUNCTION fencecache.describe_change(
   old_facts text[], new_facts text[], has_renumbered_write boolean) RETURNS text
-LANGUAGE sql AS $$
-  SELECT coalesce(
+LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN coalesce(
     fencecache.find_problem(new_facts),
     CASE WHEN fencecache.find_problem(old_facts) IS NOT NULL THEN 'its writes are recorded again'
          WHEN cardinality(old_facts) = 1 THEN 'a change to ' || rtrim(old_facts[1], '#') END,
@@ -331,12 +334,13 @@ LANGUAGE sql AS $$
              SELECT fact FROM (SELECT unnest(new_facts) EXCEPT SELECT unnest(old_facts)) added (fact)
               WHERE CASE WHEN fact ~ '^the (storage|trigger) '
                          THEN NOT fencecache.is_empty_partition(fencecache.parse_table_id(fact))
-                         ELSE fact !~ '^(enum label|the catalog row|the pg_class row|the edit key) ' END) changed (fact)))
-$$;
+                         ELSE fact !~ '^(enum label|the catalog row|the pg_class row|the edit key) ' END) changed (fact)));
+END $$;
 
-CREATE OR REPLACE FUNCTION fencecache.list_edit_key_facts(facts text[]) RETURNS text[] LANGUAGE sql IMMUTABLE AS $$
-  SELECT ARRAY(SELECT fact FROM unnest(facts) fact WHERE starts_with(fact, 'the edit key '))
-$$;
+CREATE OR REPLACE FUNCTION fencecache.list_edit_key_facts(facts text[]) RETURNS text[] LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  RETURN ARRAY(SELECT fact FROM unnest(facts) fact WHERE starts_with(fact, 'the edit key '));
+END $$;
 
 -- A commit becomes visible before it invalidates the plans and catalog caches of other sessions, and
 -- releases its locks afterwards. In between, those locks belong to the local transaction number 0, or
@@ -431,6 +435,10 @@ DECLARE
   renumbered_ids tid[];
   writer_ids text[];
   open_ids text[];
+  has_new_facts boolean := false;
+  -- Parallel arrays of the facts about tables whose open writers can have skipped the trigger.
+  tracked_prefixes text[] := '{}';
+  tracked_facts text[] := '{}';
   unverified CONSTANT record := fencecache.list_unverified_prefixes();
 BEGIN
   FOR prefix IN SELECT key_prefix FROM fencecache.cached_table
@@ -458,11 +466,10 @@ BEGIN
     IF old_facts <> new_facts THEN
       DELETE FROM fencecache.catalog_digest WHERE scope IN ('tables', 'prefix=' || prefix);
       cause := coalesce(fencecache.describe_change(old_facts, new_facts, renumbered_ids <> '{}'), cause);
-      -- A statement that is planned for the new fingerprint_id must not see an older catalog.
-      PERFORM fencecache.await_catalog_invalidations();
-      PERFORM fencecache.track_open_writers(prefix,
-        CASE WHEN fencecache.find_problem(old_facts) IS NOT NULL THEN new_facts
-             ELSE ARRAY(SELECT fencecache.list_rewritten_facts(old_facts, new_facts)) END);
+      has_new_facts := true;
+      tracked_facts := tracked_facts || CASE WHEN fencecache.find_problem(old_facts) IS NOT NULL THEN new_facts
+                                             ELSE ARRAY(SELECT fencecache.list_rewritten_facts(old_facts, new_facts)) END;
+      tracked_prefixes := tracked_prefixes || array_fill(prefix, ARRAY[cardinality(tracked_facts) - cardinality(tracked_prefixes)]);
     END IF;
     DELETE FROM fencecache.bulk_write WHERE key_prefix = prefix AND transaction_id <> deferral_id;
     cause := coalesce(cause, CASE WHEN FOUND THEN 'a transaction whose rows were not all recorded' END);
@@ -493,6 +500,16 @@ BEGIN
      WHERE key_prefix = prefix;
     RETURN NEXT;
   END LOOP;
+  -- Reading pg_locks costs as much as all other work for a prefix, so the prefixes share that.
+  IF has_new_facts THEN
+    -- A statement that is planned for a new fingerprint_id must not see an older catalog.
+    PERFORM fencecache.await_catalog_invalidations();
+    PERFORM fencecache.track_open_writers(tracked_prefix, array_agg(fact))
+       FROM unnest(tracked_prefixes, tracked_facts) tracked (tracked_prefix, fact)
+      WHERE fencecache.parse_table_id(fact) = ANY (ARRAY(
+              SELECT relation FROM fencecache.list_locks() WHERE mode = 'RowExclusiveLock'))
+      GROUP BY tracked_prefix;
+  END IF;
   IF unverified.prefixes <> '{}' OR NOT unverified.has_table_digest THEN
     PERFORM fencecache.store_digests(unverified.prefixes, unverified.has_table_digest);
   END IF;
