@@ -2,8 +2,12 @@
  * The session that all gateways share (P3 and P4).
  *
  * Property: a gateway that reads without a probe has a floor at or after every state that another
- * gateway has replied with. One gateway, PUBLISHER, replies, and one, HOLDER, reads. Replies with
- * states over 5 s old are omitted, since P2 covers them.
+ * gateway has replied with. One gateway, PUBLISHER, replies, and one, HOLDER, reads.
+ *
+ * With FAILOVER, both gateways are listed at first, and the database starts one new history. That
+ * can lose the write and the roster's commits. Each gateway stays in the first history until it
+ * adopts an answer of the second. Only this search has replies with states over 5 s old. To keep
+ * it small, an answer for the roster arrives at once.
  *
  * Lemma: a gateway that has been evicted is no member. It is checked for HOLDER's eviction by
  * PUBLISHER, and assumed for the evictions that other gateways commit.
@@ -23,10 +27,22 @@
 byte committed_position, replied_position;
 
 /* The roster row. */
-byte entry[2], eviction_ticks, roster_version, roster_position;
+#ifdef FAILOVER
+byte entry[2] = LISTED, roster_version = 1;
+#else
+byte entry[2], roster_version;
+#endif
+byte eviction_ticks, roster_position;
+
+/* The database's history and each gateway's are 0 or 1. They share the log through fork. */
+bit history, known_history[2];
+byte fork;
+
+/* By P2, every read reflects aged_position, which the write reaches after write_ticks. */
+byte aged_position, write_ticks;
 
 /* An answer for the roster row on its way to a gateway, and the ticks until it is too old. */
-typedef RosterAnswer { byte entry[2], version, position, ticks };
+typedef RosterAnswer { byte entry[2], version, position, ticks; bit history };
 RosterAnswer answer[2];
 
 /* Each gateway's state. */
@@ -36,6 +52,7 @@ byte known_version[2], membership_ticks[2];
 /* The publisher's state. An implicit lease has grant_ticks > 0 and is not accepted. */
 byte min_version, highest_position, published_position, acknowledged_position, grant_ticks;
 bool accepted;
+byte expired_position;
 byte eviction_version; /* The condition of the publisher's latest commit that evicts the holder. */
 byte lease_version; /* The roster version in the lease's latest request. */
 
@@ -57,7 +74,7 @@ inline commit_roster(gateway, new_entry) {
 inline set_answer(publisher_entry, holder_entry, new_version, new_position, new_ticks) {
   answer[_pid].entry[PUBLISHER] = publisher_entry; answer[_pid].entry[HOLDER] = holder_entry;
   answer[_pid].version = new_version; answer[_pid].position = new_position;
-  answer[_pid].ticks = new_ticks
+  answer[_pid].ticks = new_ticks; answer[_pid].history = (new_version > 0 -> history : 0)
 }
 
 inline close_connection() {
@@ -104,7 +121,28 @@ inline adopt_as_holder() {
   fi
 }
 
+inline adopt_history(gateway) {
+  known_history[gateway] = answer[_pid].history;
+#ifndef MUTANT_EXPIRED_POSITION_PASSES_FORK
+  expired_position = (gateway == PUBLISHER -> MIN(expired_position, fork) : expired_position);
+#endif
+  if
+  :: gateway == HOLDER ->
+     end_term(HOLDER);
+     floor = fork /* A session enters a history at the position of a probe in it. */
+#ifdef MUTANT_LEASE_EXPIRY_SURVIVES_FORK
+  :: gateway == PUBLISHER && in_term[PUBLISHER] && grant_ticks == 0 ->
+     highest_position = 0; min_version = answer[_pid].version
+#endif
+  :: else -> end_term(PUBLISHER)
+  fi
+}
+
 inline adopt_answer(gateway) {
+  if
+  :: answer[_pid].history != known_history[gateway] -> adopt_history(gateway)
+  :: else
+  fi;
   known_version[gateway] = answer[_pid].version;
   if
   :: answer[_pid].entry[gateway] == ABSENT -> end_term(gateway)
@@ -123,8 +161,25 @@ inline adopt_answer(gateway) {
   fi
 }
 
+inline receive_answer() {
+  adopt_answer(_pid);
+  set_answer(0, 0, 0, 0, 0)
+}
+
+inline read_roster() {
+  set_answer(entry[0], entry[1], roster_version, roster_position, MEMBERSHIP_TICKS);
+#ifdef FAILOVER
+  receive_answer()
+#endif
+}
+
 #define COUNT_DOWN(ticks) ticks = (ticks > 0 -> ticks - 1 : 0)
 #define MAY_COMMIT (roster_version < ROSTER_COMMIT_COUNT)
+#define IS_CURRENT(gateway) (known_history[gateway] == history)
+
+/* The part of a gateway's position that the database's history has. */
+#define RETAINED(gateway, position) (IS_CURRENT(gateway) -> position : MIN(position, fork))
+#define RECORD_REPLY(position) replied_position = MAX(replied_position, RETAINED(PUBLISHER, position))
 
 active [2] proctype membership() {
   do
@@ -146,7 +201,7 @@ active [2] proctype membership() {
   :: atomic { /* The only listed gateway restarts without a commit, after a new read of the row. */
        entry[_pid] == LISTED && entry[1 - _pid] == ABSENT;
        end_term(_pid);
-       set_answer(entry[0], entry[1], roster_version, roster_position, MEMBERSHIP_TICKS)
+       read_roster()
      }
   :: atomic { /* Stops replying, and leaves. */
        MAY_COMMIT && in_term[_pid];
@@ -160,12 +215,10 @@ active [2] proctype membership() {
        membership_ticks[_pid] = 0; answer[_pid].ticks = 0;
        commit_roster(_pid, ABSENT)
      }
-  :: atomic { set_answer(entry[0], entry[1], roster_version, roster_position, MEMBERSHIP_TICKS) }
-  :: atomic {
-       answer[_pid].version > 0;
-       adopt_answer(_pid);
-       set_answer(0, 0, 0, 0, 0)
-     }
+  :: atomic { read_roster() }
+#ifndef FAILOVER
+  :: atomic { answer[_pid].version > 0; receive_answer() }
+#endif
   od
 }
 
@@ -175,8 +228,31 @@ active proctype environment() {
        MAY_COMMIT && eviction_version > 0 && eviction_version == roster_version;
        commit_roster(HOLDER, ABSENT)
      }
+#ifdef FAILOVER
+  :: atomic { committed_position < WRITE_COUNT; committed_position++; write_ticks = MEMBERSHIP_TICKS }
+  :: atomic { /* Starts the second history. */
+       history == 0;
+       history = 1; eviction_version = 0;
+       if
+       :: fork = committed_position
+       :: /* Loses the roster's commits, and possibly the write. */
+          entry[PUBLISHER] = LISTED; entry[HOLDER] = LISTED;
+          roster_version = 1; roster_position = 0; eviction_ticks = 0;
+          choose_value(fork, 0, committed_position)
+       fi;
+       committed_position = fork;
+       aged_position = MIN(aged_position, fork); replied_position = MIN(replied_position, fork);
+       write_ticks = (aged_position < fork -> write_ticks : 0)
+     }
+#else
   :: atomic { committed_position < WRITE_COUNT; committed_position++ }
+#endif
   :: atomic {
+#ifdef FAILOVER
+       COUNT_DOWN(write_ticks);
+       aged_position = (write_ticks == 0 -> committed_position : aged_position);
+       expired_position = (IS_CURRENT(PUBLISHER) -> aged_position : expired_position);
+#endif
        COUNT_DOWN(eviction_ticks);
        COUNT_DOWN(answer[0].ticks); COUNT_DOWN(answer[1].ticks);
        COUNT_DOWN(membership_ticks[0]); COUNT_DOWN(membership_ticks[1]);
@@ -192,7 +268,7 @@ active proctype environment() {
 active proctype publisher() {
   do
   :: atomic { /* Receives a state from the database, and publishes it. */
-       in_term[PUBLISHER];
+       in_term[PUBLISHER] && IS_CURRENT(PUBLISHER);
        highest_position = committed_position;
        published_position = (accepted -> highest_position : 0);
        update_position = (connected -> highest_position : update_position)
@@ -204,17 +280,18 @@ active proctype publisher() {
        membership_ticks[PUBLISHER] > 0;
 #endif
 #if defined(MUTANT_REPLY_BEFORE_ACKNOWLEDGEMENT)
-       replied_position = MAX(replied_position, published_position)
+       RECORD_REPLY(published_position)
 #elif defined(MUTANT_CLOSE_ENDS_LEASE)
-       replied_position =
-           MAX(replied_position, (accepted && !connected -> highest_position : 0))
+       RECORD_REPLY((accepted && !connected -> highest_position : 0))
 #else
-       replied_position =
-           MAX(replied_position, (grant_ticks == 0 -> highest_position : acknowledged_position))
+       RECORD_REPLY((grant_ticks == 0 -> highest_position : acknowledged_position))
 #endif
      }
+#ifdef FAILOVER
+  :: atomic { RECORD_REPLY(expired_position) } /* Replies, as a member or not. */
+#endif
   :: atomic { /* Sends the commit that evicts the holder. */
-       (in_term[PUBLISHER] && known_version[PUBLISHER] == roster_version
+       (in_term[PUBLISHER] && IS_CURRENT(PUBLISHER) && known_version[PUBLISHER] == roster_version
 #ifndef MUTANT_EVICTION_WITHOUT_WAIT
            && eviction_ticks == 0
 #endif
@@ -228,11 +305,11 @@ active proctype publisher() {
        eviction_version = roster_version
      }
   :: atomic { /* Grants a lease. */
-#ifdef MUTANT_REQUEST_OF_EARLIER_ROSTER
-       request_pending && in_term[PUBLISHER];
-#else
-       request_pending && in_term[PUBLISHER] && request_version >= min_version;
+       (request_pending && in_term[PUBLISHER] && known_history[HOLDER] == known_history[PUBLISHER]
+#ifndef MUTANT_REQUEST_OF_EARLIER_ROSTER
+           && request_version >= min_version
 #endif
+       );
        if
        :: !connected ->
           connected = true; accepted = true; acknowledged_position = 0;
@@ -280,11 +357,11 @@ active proctype holder() {
   :: atomic { /* Is a member, by a recent answer or by its leases. */
        (membership_ticks[HOLDER] == MEMBERSHIP_TICKS
            || (membership_ticks[HOLDER] > 0 && (!knows_peer[HOLDER] || lease_ticks > 0)));
-       assert(entry[HOLDER] != ABSENT)
+       assert(entry[HOLDER] != ABSENT || !IS_CURRENT(HOLDER))
      }
   :: atomic { /* Begins a read without a probe. */
        membership_ticks[HOLDER] > 0 && (!knows_peer[HOLDER] || lease_ticks > 0);
-       assert(floor >= replied_position)
+       assert(MAX(RETAINED(HOLDER, floor), aged_position) >= replied_position)
      }
   od
 }

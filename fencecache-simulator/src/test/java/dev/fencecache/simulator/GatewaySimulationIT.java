@@ -155,6 +155,21 @@ class GatewaySimulationIT {
   }
 
   @Test
+  void repliesWithAgedStatesInNewHistoryWhileLostGatewayIsListed() {
+    GatewaySimulation simulation = startGateways(GATEWAY_IDS);
+    GATEWAY_IDS.forEach(simulation::disableWrites);
+    simulation.network.runFor(Duration.ofSeconds(7));
+    simulation.maxLatencyNanos = 0;
+
+    simulation.getProcess("gateway-3").kill();
+    assertThat(simulation.cluster.getBackend().createBackup().restoreDatabase()).isEmpty();
+    simulation.network.runFor(Duration.ofSeconds(8));
+
+    assertThat(simulation.errors).isEmpty();
+    assertThat(Duration.ofNanos(simulation.maxLatencyNanos)).isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
   void repliesOnlyWithAgedStatesWhileRosterCommitIsBlocked() {
     GatewaySimulation simulation = startGateways(GATEWAY_IDS);
     GATEWAY_IDS.forEach(simulation::disableWrites);

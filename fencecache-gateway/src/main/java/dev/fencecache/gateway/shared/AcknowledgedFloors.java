@@ -15,7 +15,6 @@ final class AcknowledgedFloors {
 
   private final Map<Long, Long> keyFloors = new ConcurrentHashMap<>();
   private final ArrayDeque<KeyFloor> acknowledgementOrder = new ArrayDeque<>();
-  private final ExpiredPosition expiredPosition = new ExpiredPosition();
   private volatile long baseFloor;
 
   long getBaseFloor() {
@@ -40,18 +39,5 @@ final class AcknowledgedFloors {
       KeyFloor oldest = acknowledgementOrder.remove();
       keyFloors.remove(oldest.keyHash(), oldest.position());
     }
-  }
-
-  /** Records that {@code position} exists at {@code nowNanos}. */
-  void addSample(long nowNanos, long position) {
-    expiredPosition.addSample(nowNanos, position);
-  }
-
-  /**
-   * Returns a position that every staleness floor has passed, so that it costs no holder a read as
-   * the floor of all keys.
-   */
-  long getExpiredPosition() {
-    return expiredPosition.getPosition();
   }
 }

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Grants leases to other gateways and sends them floors, during one term. A state is settled once
- * the holder of every unexpired lease has acknowledged a floor that covers it. One update is in
- * flight at a time, which batches the next. Confined to the event loop.
+ * the holder of every unexpired lease has acknowledged a floor that covers it, or once it is 5 s
+ * old. One update is in flight at a time, which batches the next. Confined to the event loop.
  */
 final class FloorPublisher implements ConnectionHandler {
   /** Outlasts the holder's lease if its clock is 1% slow and this one is 5% fast. */
@@ -54,6 +54,7 @@ final class FloorPublisher implements ConnectionHandler {
   private final NodeContext context;
   private final String publisherId;
   private final GatewayMembership firstRoster;
+  private final ExpiredPosition expiredPosition;
   private final Runnable settlementListener;
   private final Counter publishedCounter;
   private final AcknowledgedFloors settled = new AcknowledgedFloors();
@@ -61,7 +62,8 @@ final class FloorPublisher implements ConnectionHandler {
   private final Map<Connection, Lease> leasesByConnection = new HashMap<>();
   private final Map<Member, Long> minRosterVersions = new HashMap<>();
 
-  // Invariant: at or after every settled state. It is the first base floor of each connection.
+  // Invariant: at or after every settled state that is not 5 s old. It is the first base floor of
+  // each connection.
   private long highestPosition;
 
   // At or before the first base floor of every lease.
@@ -75,10 +77,12 @@ final class FloorPublisher implements ConnectionHandler {
       String publisherId,
       GatewayMembership firstRoster,
       long position,
+      ExpiredPosition expiredPosition,
       Runnable settlementListener) {
     this.context = context;
     this.publisherId = publisherId;
     this.firstRoster = firstRoster;
+    this.expiredPosition = expiredPosition;
     this.settlementListener = settlementListener;
     this.publishedCounter = context.getMetrics().getCounter("gateway_published_floors_total");
     this.highestPosition = position;
@@ -127,7 +131,9 @@ final class FloorPublisher implements ConnectionHandler {
    * Returns whether the state was settled earlier in this term, as it then remains. Thread-safe.
    */
   boolean isSettled(long keyHash, long position) {
-    return position <= unleasedPosition || settled.coversState(keyHash, position);
+    return position <= unleasedPosition
+        || position <= expiredPosition.getPosition()
+        || settled.coversState(keyHash, position);
   }
 
   /** Like {@link #trySettle} for each of {@code keyHashes}, or for all keys if that is null. */
@@ -144,7 +150,7 @@ final class FloorPublisher implements ConnectionHandler {
       unleasedPosition = highestPosition;
       return true;
     }
-    return position <= settled.getBaseFloor();
+    return position <= Math.max(settled.getBaseFloor(), expiredPosition.getPosition());
   }
 
   boolean canPublish() {
@@ -153,8 +159,9 @@ final class FloorPublisher implements ConnectionHandler {
 
   /** Sends floors that were passed to {@link #trySettle}. Requires {@link #canPublish}. */
   void publishFloors(long minBaseFloor, List<KeyFloor> keyFloors) {
+    // As the floor of all keys, the expired position costs no holder a read.
     long baseFloor =
-        Math.max(minBaseFloor, Math.max(commonBaseFloor, settled.getExpiredPosition()));
+        Math.max(minBaseFloor, Math.max(commonBaseFloor, expiredPosition.getPosition()));
     pendingPublication = new Publication(baseFloor, keyFloors);
     publishedCounter.add(keyFloors.size());
     leases.values().forEach(lease -> lease.sendUpdate(baseFloor, keyFloors));
@@ -163,7 +170,6 @@ final class FloorPublisher implements ConnectionHandler {
   /** Called at each tick. Ends the leases that have expired or whose holder has left. */
   void expireLeases(GatewayMembership roster) {
     long nowNanos = context.getClock().readNanos();
-    settled.addSample(nowNanos, highestPosition);
     for (var entries = leases.entrySet().iterator(); entries.hasNext(); ) {
       Map.Entry<Member, Lease> entry = entries.next();
       Lease lease = entry.getValue();

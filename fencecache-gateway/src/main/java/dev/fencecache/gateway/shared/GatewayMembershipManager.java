@@ -7,6 +7,7 @@ import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.codec.MalformedMessageException;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
@@ -123,6 +124,11 @@ final class GatewayMembershipManager {
     return historyId == roster.historyId() && position <= expiredPosition.getPosition();
   }
 
+  /** Returns the position in the roster's history, which another instance has for the next one. */
+  ExpiredPosition getExpiredPosition() {
+    return expiredPosition;
+  }
+
   /** Returns why the latest read or commit of the roster failed. */
   String getLastError() {
     return lastError;
@@ -178,7 +184,11 @@ final class GatewayMembershipManager {
       return;
     }
     if (roster.historyId() != previous.historyId()) {
-      expiredPosition = new ExpiredPosition();
+      Lineage lineage = client.getLineage();
+      expiredPosition =
+          lineage.historyId() == roster.historyId()
+              ? expiredPosition.copyThroughFork(previous.historyId(), lineage)
+              : new ExpiredPosition();
     }
     expiredPosition.addSample(context.getClock().readNanos(), answer.validThrough());
     if (inTerm && (roster.historyId() != previous.historyId() || !roster.hasGateway(self))) {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes the sessions of a cluster's gateways one session. No gateway replies with a state until it
  * is settled: each other gateway has raised its floor to it, or lacks a lease and therefore probes
- * before it reads. A gateway that is no member waits until the state is 5 s old instead.
+ * before it reads. A state that is 5 s old needs neither that nor a membership.
  * docs/correctness-calls.md has the proof. Confined to the event loop, except {@link
  * #findLeasedPublisher}.
  */
@@ -280,7 +280,12 @@ public final class SharedSession implements ConnectionHandler {
         GatewayMembership previousRoster, GatewayMembership roster, long position) {
       var publisher =
           new FloorPublisher(
-              context, self.id(), roster, position, SharedSession.this::releaseReplies);
+              context,
+              self.id(),
+              roster,
+              position,
+              membership.getExpiredPosition(),
+              SharedSession.this::releaseReplies);
       term = new LeaseEpoch(context, floors, self, publisher, previousRoster, roster);
     }
 
