@@ -41,7 +41,7 @@ A draw is one more round trip to the primary, and on the built-in store one more
 - The first form of the test let the proxy cut Lettuce's first handshake. One run of three then made no progress, and its only log line was Lettuce closing that endpoint. The cause inside Lettuce was not examined. Faults now start after the first reply.
 - A test expected `SUPERSEDED` for a repeat after all store members had restarted. It gets `EXPIRED`, because that restart begins a new history.
 - A repeated permit's recorded outcome says nothing about the commit before it in the pipeline. After an error or a disconnect, writes of different keys therefore have no order, and the manual says so.
-- A gateway outside the roster still cannot return new versions. Lifting that needs a message with which a non-member raises the members' floors, and a new proof, so it stays a limit.
+- A gateway outside the roster could not return new versions. It now [asks a member](bugs/restarted-gateway-needs-commit-to-read.md).
 
 One writer, 1 KB values, 1,000 writes of each kind in alternation; p50 / p99 in ms. One run on six reserved cores of a busy machine.
 

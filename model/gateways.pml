@@ -2,7 +2,8 @@
  * The session that all gateways share (P3 and P4).
  *
  * Property: a gateway that reads without a probe has a floor at or after every state that another
- * gateway has replied with. One gateway, PUBLISHER, replies, and one, HOLDER, reads.
+ * gateway has replied with. One gateway, PUBLISHER, replies, and one, HOLDER, reads. Settling a
+ * state for a gateway that is no member counts as a reply.
  *
  * With FAILOVER, both gateways are listed at first, and the database starts one new history. That
  * can lose the write and the roster's commits. Each gateway stays in the first history until it

@@ -1,6 +1,5 @@
 """What a gateway cannot guarantee to a caller without a token or a permit, or while its peers change."""
 
-import contextlib
 import os
 import signal
 import subprocess
@@ -63,7 +62,7 @@ def test_no_part_of_cut_block_with_permits_commits(cluster: Cluster) -> None:
     assert [read_value(connection, key) for key in ("account:a", "account:b")] in ([None, None], [b"70", b"130"])
 
 
-@expect_failure("a new history gives each listed gateway an implicit lease of 5 s", is_race=True)
+@expect_failure("a miss has a recent position, so it waits for the implicit lease of a new history", is_race=True)
 def test_gateway_reads_once_database_returns_without_other_gateway(database: Database, cluster: Cluster) -> None:
     start_two_gateways(database, cluster)
     connection = cluster.connect_gateway()
@@ -87,24 +86,37 @@ def test_gateway_reads_once_database_returns_without_other_gateway(database: Dat
     assert not [error for error in errors if "another gateway has not acknowledged" in error]
 
 
-@expect_failure("a gateway needs a commit to join the roster", is_race=True)
 def test_gateway_that_cannot_join_roster_reads_recent_version(database: Database, cluster: Cluster) -> None:
     start_two_gateways(database, cluster)
     cluster.run_command("stop", "gateway-1")
-    value = None
 
+    assert read_new_row_with_locked_roster(database, cluster, "gateway-1") == b'{"id":1}'
+
+
+@expect_failure("a gateway that is no member needs a member to settle a recent version", is_race=True)
+def test_gateway_reads_recent_version_while_none_can_join_roster(database: Database, cluster: Cluster) -> None:
+    start_two_gateways(database, cluster)
+    for gateway in cluster.list_nodes("gateway"):
+        os.kill(gateway["pid"], signal.SIGKILL)
+    cluster.run_command("stop", "gateway-1", "gateway-2")
+
+    assert read_new_row_with_locked_roster(database, cluster, "gateway-1", "gateway-2") == b'{"id":1}'
+
+
+def read_new_row_with_locked_roster(database: Database, cluster: Cluster, *gateway_ids: str) -> object:
+    """Starts the gateways while the roster cannot be written, and returns the first one's reply or error."""
+    port = cluster.read_nodes()[gateway_ids[0]]["resp_port"]
     with database.open_session() as blocker:
         blocker.execute("BEGIN; LOCK TABLE fencecache.reserved_row IN EXCLUSIVE MODE")
-        with subprocess.Popen([FENCECACHE, "start", "gateway-1", "--data-dir", cluster.directory]):
+        with subprocess.Popen([FENCECACHE, "start", *gateway_ids, "--data-dir", cluster.directory]):
             try:
-                wait_until_listening(cluster.read_nodes()["gateway-1"]["resp_port"])
+                wait_until_listening(port)
                 database.run_sql("INSERT INTO product VALUES (1)")
-                with contextlib.suppress(redis.ResponseError):
-                    value = cluster.connect_gateway().get("product:1")
+                return cluster.connect_gateway().get("product:1")
+            except redis.ResponseError as error:
+                return error
             finally:
                 blocker.execute("ROLLBACK")
-
-    assert value is not None
 
 
 def start_two_gateways(database: Database, cluster: Cluster) -> None:

@@ -169,8 +169,42 @@ class GatewaySimulationIT {
     assertThat(Duration.ofNanos(simulation.maxLatencyNanos)).isLessThan(Duration.ofSeconds(1));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"gateway-1", "gateway-2", "gateway-3"})
+  void repliesWithNewStatesThroughMemberWhileRosterCommitIsBlocked(String pausedId) {
+    GatewaySimulation simulation = startUnlistedGateway();
+    simulation.getProcess(pausedId).pause();
+    var _ = new ProcessFaults(simulation.cluster).throttleOutbox(0);
+
+    for (int index = 0; index < 50; index++) {
+      commitWithoutGateway(simulation);
+      simulation.network.runFor(Duration.ofMillis(200));
+    }
+
+    assertThat(simulation.isReady("unlisted")).isFalse();
+    assertThat(simulation.errors).isEmpty();
+  }
+
   @Test
-  void repliesOnlyWithAgedStatesWhileRosterCommitIsBlocked() {
+  void repliesOnlyWithAgedStatesWhileRosterCommitIsBlockedAndNoMemberAnswers() {
+    GatewaySimulation simulation = startUnlistedGateway();
+    var _ = blockPeers(simulation.getProcess("unlisted"), Set.copyOf(GATEWAY_IDS));
+
+    simulation.network.runFor(Duration.ofSeconds(10));
+    assertThat(simulation.isReady("unlisted")).isFalse();
+    assertThat(simulation.errors).isEmpty();
+
+    // The other gateways now return old versions for as long as the staleness bound allows.
+    var _ = new ProcessFaults(simulation.cluster).throttleOutbox(0);
+    commitWithoutGateway(simulation);
+    simulation.network.runFor(Duration.ofSeconds(10));
+    assertThat(simulation.errors)
+        .isNotEmpty()
+        .allSatisfy(error -> assertThat(error).hasMessageContaining("roster does not confirm"));
+  }
+
+  /** Starts three members, blocks the gateways' commits, and starts the gateway "unlisted". */
+  private static GatewaySimulation startUnlistedGateway() {
     GatewaySimulation simulation = startGateways(GATEWAY_IDS);
     GATEWAY_IDS.forEach(simulation::disableWrites);
     simulation
@@ -181,22 +215,15 @@ class GatewaySimulationIT {
     simulation.disableWrites("unlisted");
     simulation.network.runFor(Duration.ofSeconds(10));
     simulation.errors.clear();
-
     simulation.callsUnreadyGateways = true;
-    simulation.network.runFor(Duration.ofSeconds(10));
-    assertThat(simulation.isReady("unlisted")).isFalse();
-    assertThat(simulation.errors).isEmpty();
+    return simulation;
+  }
 
-    // The other gateways now return old versions for as long as the staleness bound allows.
-    var _ = new ProcessFaults(simulation.cluster).throttleOutbox(0);
+  private static void commitWithoutGateway(GatewaySimulation simulation) {
     simulation
         .cluster
         .getBackend()
         .commitWrites(List.of(new Write(Key.of("product:1"), new byte[1], Write.ANY_VERSION)));
-    simulation.network.runFor(Duration.ofSeconds(10));
-    assertThat(simulation.errors)
-        .isNotEmpty()
-        .allSatisfy(error -> assertThat(error).hasMessageContaining("roster does not confirm"));
   }
 
   private static GatewaySimulation startGateways(List<String> ids) {

@@ -46,6 +46,10 @@ record GatewayMembership(long historyId, long version, Map<Member, Long> entries
     return entries.containsKey(gateway);
   }
 
+  List<Member> listPeers(Member self) {
+    return entries.keySet().stream().filter(gateway -> !gateway.equals(self)).toList();
+  }
+
   boolean hasUnsuspectedGateway(Member gateway) {
     return NOT_SUSPECTED.equals(entries.get(gateway));
   }

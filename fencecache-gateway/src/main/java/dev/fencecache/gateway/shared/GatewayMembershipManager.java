@@ -140,6 +140,11 @@ final class GatewayMembershipManager {
     pollRoster();
   }
 
+  /** Returns the other gateways of the latest roster. */
+  List<Member> listPeers() {
+    return roster.listPeers(self);
+  }
+
   /** Returns whether other gateways need a lease from this one, as far as it knows. */
   boolean isListedWithOthers() {
     return roster.hasGateway(self) && roster.entries().size() > 1;

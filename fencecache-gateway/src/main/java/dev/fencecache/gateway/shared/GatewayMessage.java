@@ -1,10 +1,12 @@
 package dev.fencecache.gateway.shared;
 
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.message.Message;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The messages between a {@link FloorSubscription} and a {@link FloorPublisher}. */
+/** The messages between gateways. */
 sealed interface GatewayMessage extends Message {
   int MAX_KEY_FLOOR_COUNT = 65_536;
 
@@ -30,4 +32,14 @@ sealed interface GatewayMessage extends Message {
 
   /** Says that the holder has applied the connection's updates through {@code sequence}. */
   record FloorAcknowledgement(long sequence) implements GatewayMessage {}
+
+  /**
+   * Asks a member to settle the states at {@code position} of the keys with {@code keyHashes}, or
+   * of all keys if that is null. A gateway that is no member closes the connection.
+   */
+  record SettlementRequest(long callId, long @Nullable [] keyHashes, LogPosition position)
+      implements GatewayMessage {}
+
+  /** Says that every later read at any gateway reflects the request's states. */
+  record SettlementReply(long callId) implements GatewayMessage {}
 }

@@ -5,14 +5,17 @@ import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.codec.MessageCodec;
 import dev.fencecache.core.codec.WireReader;
 import dev.fencecache.core.codec.WireWriter;
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.gateway.shared.GatewayMessage.FloorAcknowledgement;
 import dev.fencecache.gateway.shared.GatewayMessage.FloorUpdate;
 import dev.fencecache.gateway.shared.GatewayMessage.KeyFloor;
 import dev.fencecache.gateway.shared.GatewayMessage.LeaseGrant;
 import dev.fencecache.gateway.shared.GatewayMessage.LeaseRequest;
+import dev.fencecache.gateway.shared.GatewayMessage.SettlementReply;
+import dev.fencecache.gateway.shared.GatewayMessage.SettlementRequest;
 import java.util.List;
 
-/** The encodings of {@link GatewayMessage}, with type ids 112 to 115. */
+/** The encodings of {@link GatewayMessage}, with type ids 112 to 115, 126 and 127. */
 public final class GatewayMessageCodec {
   private GatewayMessageCodec() {}
 
@@ -54,6 +57,24 @@ public final class GatewayMessageCodec {
         FloorAcknowledgement.class,
         (out, acknowledgement) -> out.writeVarLong(acknowledgement.sequence()),
         in -> new FloorAcknowledgement(in.readVarLong()));
+    codec.registerType(
+        126,
+        SettlementRequest.class,
+        (out, request) ->
+            out.writeVarLong(request.callId())
+                .writeNullable(request.keyHashes(), WireWriter::writeLongs)
+                .writeLong(request.position().historyId())
+                .writeVarLong(request.position().position()),
+        in ->
+            new SettlementRequest(
+                in.readVarLong(),
+                in.readNullable(item -> item.readLongs(GatewayMessage.MAX_KEY_FLOOR_COUNT)),
+                new LogPosition(in.readLong(), in.readVarLong())));
+    codec.registerType(
+        127,
+        SettlementReply.class,
+        (out, reply) -> out.writeVarLong(reply.callId()),
+        in -> new SettlementReply(in.readVarLong()));
   }
 
   private static List<KeyFloor> readKeyFloors(WireReader in) {

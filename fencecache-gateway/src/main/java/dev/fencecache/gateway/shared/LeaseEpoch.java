@@ -35,9 +35,11 @@ final class LeaseEpoch {
     this.roster = roster;
     if (previousRoster.historyId() != roster.historyId()) {
       // A restored roster can lack gateways that still read in the previous history.
-      listPeers(previousRoster).forEach(peer -> publisher.addImplicitLease(peer, Long.MAX_VALUE));
+      previousRoster
+          .listPeers(self)
+          .forEach(peer -> publisher.addImplicitLease(peer, Long.MAX_VALUE));
     }
-    listPeers(roster).forEach(peer -> publisher.addImplicitLease(peer, roster.version()));
+    roster.listPeers(self).forEach(peer -> publisher.addImplicitLease(peer, roster.version()));
   }
 
   GatewayMembership getRoster() {
@@ -73,7 +75,7 @@ final class LeaseEpoch {
         entries.remove();
       }
     }
-    for (Member peer : listPeers(roster)) {
+    for (Member peer : roster.listPeers(self)) {
       subscriptions.computeIfAbsent(
           peer, _ -> new FloorSubscription(context, floors, self, peer, roster, previousExpiry));
     }
@@ -98,9 +100,5 @@ final class LeaseEpoch {
   void close() {
     subscriptions.values().forEach(FloorSubscription::close);
     publisher.close();
-  }
-
-  private List<Member> listPeers(GatewayMembership source) {
-    return source.entries().keySet().stream().filter(gateway -> !gateway.equals(self)).toList();
   }
 }

@@ -14,29 +14,32 @@ import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.gateway.command.ClusterClient;
 import dev.fencecache.gateway.shared.GatewayMessage.KeyFloor;
+import dev.fencecache.gateway.shared.GatewayMessage.SettlementReply;
+import dev.fencecache.gateway.shared.GatewayMessage.SettlementRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the sessions of a cluster's gateways one session. No gateway replies with a state until it
  * is settled: each other gateway has raised its floor to it, or lacks a lease and therefore probes
- * before it reads. A state that is 5 s old needs neither that nor a membership.
- * docs/correctness-calls.md has the proof. Confined to the event loop, except {@link
- * #findLeasedPublisher}.
+ * before it reads. A gateway that is no member asks one to settle the state. A state that is 5 s
+ * old needs neither. docs/correctness-calls.md has the proof. Confined to the event loop, except
+ * {@link #findLeasedPublisher}.
  */
 public final class SharedSession implements ConnectionHandler {
   private static final long TICK_NANOS = Duration.ofMillis(100).toNanos();
   private static final Duration SETTLEMENT_TIMEOUT = Duration.ofSeconds(3);
   private static final int MAX_LEAVE_TICK_COUNT = 20;
 
-  /** A reply that waits until the states of {@code keyHashes} at {@code position} are settled. */
+  /** A reply that waits until the states of {@code request} are settled. */
   private record PendingReply(
-      long @Nullable [] keyHashes,
-      LogPosition position,
+      SettlementRequest request,
       long createdAtNanos,
       Runnable sender,
       Consumer<FenceCacheException> failureHandler) {}
@@ -53,7 +56,9 @@ public final class SharedSession implements ConnectionHandler {
   private final SessionFloors floors;
   private final Member self;
   private final GatewayMembershipManager membership;
-  private List<PendingReply> pendingReplies = new ArrayList<>();
+  private final SettlementRequester requester;
+  private final Map<Long, PendingReply> pendingRepliesByCallId = new LinkedHashMap<>();
+  private long lastCallId;
   private @Nullable LeaseEpoch term;
   private volatile @Nullable LeaseSnapshot leaseSnapshot;
   private boolean releaseScheduled;
@@ -81,6 +86,7 @@ public final class SharedSession implements ConnectionHandler {
     this.membership =
         new GatewayMembershipManager(
             context, client, region.getRosterKey(), self, new TermListener());
+    this.requester = new SettlementRequester(context, this::sendSettledReply);
     context.getMetrics().registerGauge("gateway_roster_size", () -> rosterSize);
     context.getMetrics().registerGauge("gateway_missing_leases", () -> missingLeaseCount);
   }
@@ -112,7 +118,9 @@ public final class SharedSession implements ConnectionHandler {
 
   @Override
   public void onMessage(Connection connection, Message message) {
-    if (term == null) {
+    if (message instanceof SettlementRequest request) {
+      serveSettlement(connection, request);
+    } else if (term == null) {
       connection.close();
     } else {
       term.publisher.onMessage(connection, message);
@@ -161,9 +169,13 @@ public final class SharedSession implements ConnectionHandler {
       LogPosition position,
       Runnable sender,
       Consumer<FenceCacheException> failureHandler) {
-    pendingReplies.add(
-        new PendingReply(
-            keyHashes, position, context.getClock().readNanos(), sender, failureHandler));
+    var request = new SettlementRequest(++lastCallId, keyHashes, position);
+    pendingRepliesByCallId.put(
+        request.callId(),
+        new PendingReply(request, context.getClock().readNanos(), sender, failureHandler));
+    if (findMemberTerm(readClocks()) == null) {
+      requester.sendRequest(request);
+    }
     if (term != null && term.publisher.canPublish() && !releaseScheduled) {
       releaseScheduled = true;
       context.execute(
@@ -171,6 +183,35 @@ public final class SharedSession implements ConnectionHandler {
             releaseScheduled = false;
             releaseReplies();
           });
+    }
+  }
+
+  /** Treats the request's states like those of this gateway's own reply. */
+  private void serveSettlement(Connection connection, SettlementRequest request) {
+    LogPosition position = client.getLineage().translatePosition(request.position());
+    if (position == null || findMemberTerm(readClocks()) == null) {
+      connection.close();
+      return;
+    }
+    long[] keyHashes = request.keyHashes();
+    if (keyHashes == null) {
+      floors.raiseBaseFloor(position);
+    } else {
+      for (long keyHash : keyHashes) {
+        floors.raiseKeyFloor(keyHash, position);
+      }
+    }
+    settleStates(
+        keyHashes,
+        position,
+        () -> connection.send(new SettlementReply(request.callId())),
+        _ -> connection.close());
+  }
+
+  private void sendSettledReply(long callId) {
+    PendingReply reply = pendingRepliesByCallId.remove(callId);
+    if (reply != null) {
+      reply.sender().run();
     }
   }
 
@@ -183,6 +224,7 @@ public final class SharedSession implements ConnectionHandler {
       term.maintainLeases(now);
     }
     updateLeaseSnapshot(now);
+    requester.maintainConnection(findMemberTerm(now) == null ? membership.listPeers() : List.of());
     releaseReplies();
   }
 
@@ -204,33 +246,36 @@ public final class SharedSession implements ConnectionHandler {
     LeaseEpoch current = findMemberTerm(now);
     var keyFloors = new LinkedHashSet<KeyFloor>();
     long baseFloor = 0;
-    List<PendingReply> replies = pendingReplies;
-    pendingReplies = new ArrayList<>();
     var completions = new ArrayList<Runnable>();
-    for (PendingReply reply : replies) {
-      long position = reply.position().position();
-      long[] keyHashes = reply.keyHashes();
-      if (!client.getLineage().containsPosition(reply.position())) {
+    for (var replies = pendingRepliesByCallId.values().iterator(); replies.hasNext(); ) {
+      PendingReply reply = replies.next();
+      SettlementRequest request = reply.request();
+      long position = request.position().position();
+      long[] keyHashes = request.keyHashes();
+      if (!client.getLineage().containsPosition(request.position())) {
         var error =
             new HistoryChangedException(
                 "the database started history_id=" + client.getLineage().historyId());
         completions.add(() -> reply.failureHandler().accept(error));
       } else if (current == null
-          ? membership.hasExpiredPosition(reply.position().historyId(), position)
+          ? membership.hasExpiredPosition(request.position().historyId(), position)
           : current.publisher.trySettleKeys(keyHashes, position)) {
         completions.add(reply.sender());
       } else if (now.nanos() - reply.createdAtNanos() > SETTLEMENT_TIMEOUT.toNanos()) {
         completions.add(() -> reply.failureHandler().accept(createTimeoutError(current != null)));
       } else {
-        pendingReplies.add(reply);
-        if (keyHashes == null) {
+        if (current == null) {
+          requester.sendRequest(request);
+        } else if (keyHashes == null) {
           baseFloor = Math.max(baseFloor, position);
         } else if (keyFloors.size() + keyHashes.length <= GatewayMessage.MAX_KEY_FLOOR_COUNT) {
           for (long keyHash : keyHashes) {
             keyFloors.add(new KeyFloor(keyHash, position));
           }
         }
+        continue;
       }
+      replies.remove();
     }
     if (current != null
         && current.publisher.canPublish()
@@ -246,7 +291,7 @@ public final class SharedSession implements ConnectionHandler {
             + SETTLEMENT_TIMEOUT.toMillis()
             + (member
                 ? ": another gateway has not acknowledged the floor"
-                : ": the gateway roster does not confirm this gateway; last_error="
+                : ": the gateway roster does not confirm this gateway, and no member has answered; last_error="
                     + membership.getLastError()));
   }
 
