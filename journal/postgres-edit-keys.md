@@ -18,7 +18,7 @@ None but the last was built.
 
 An edit key is a hash of the primary key. In a table without one, there is an edit key for each distinct key of the table's views, and rows that share it supersede each other. The first version always did the latter, which tripled the added rows of a table in three views, and made one edit supersede a whole category. The second used the primary key only if a table or view had it as its key, which [failed for embeds](bugs/postgres-embedded-rows-shared-edit-keys.md).
 
-A primary key can have any type, and its text can depend on the session's `TimeZone` or `bytea_output`. So the key is `hash_record_extended` of its columns. If the type of one has no hash function of its own, the table counts as having no primary key. At first only that column was left out, and a tester showed that `(tenant, cidr)` then made all rows of a tenant supersede each other. PostgreSQL's hash of a `bigint` combines its halves, so ids such as `(1 << 32) + 2` and `(2 << 32) + 1` share a key, which costs a retry.
+A primary key can have any type, and its text can depend on the session's `TimeZone` or `bytea_output`. So the key is `hash_record_extended` of its columns. If the type of one has no hash function of its own, the table counts as having no primary key. At first only that column was left out, and a tester showed that `(tenant, cidr)` then made all rows of a tenant supersede each other. PostgreSQL's hash of a `bigint` combines its halves, so `(1 << 32) + 2` and `(2 << 32) + 1` shared a key until its text was hashed too. [Unique keys](postgres-unique-keys.md) cover a row that returns under a new primary key.
 
 An aggregate does not read those columns, so a migration may rename or drop them:
 

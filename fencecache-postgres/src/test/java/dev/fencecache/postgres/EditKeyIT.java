@@ -62,6 +62,7 @@ class EditKeyIT extends ListingFixture {
       quoteCharacter = '"',
       value = {
         "integer | id | OK",
+        "bigint | (id::bigint << 32) + 3 - id | OK",
         "numeric | id | OK",
         "varchar | id | OK",
         "timestamptz | to_timestamp(id) | OK",

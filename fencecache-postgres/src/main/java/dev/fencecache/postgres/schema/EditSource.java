@@ -10,15 +10,9 @@ import java.util.List;
  * @param keyNames the columns whose hash is the key
  * @param columnNames the columns whose change is an edit, including {@code keyNames}
  * @param allColumns whether a change of any other column is one too
- * @param skipsNullKey whether a row with NULL in {@code keyNames} has no key; otherwise NULL is a
- *     value
  */
 record EditSource(
-    TableName table,
-    List<String> keyNames,
-    List<String> columnNames,
-    boolean allColumns,
-    boolean skipsNullKey) {
+    TableName table, List<String> keyNames, List<String> columnNames, boolean allColumns) {
   /** Returns the key that {@code OLD} has left and the key that {@code NEW} edits, each or NULL. */
   String createKeyPair() {
     return createKeyPair(
@@ -42,6 +36,15 @@ record EditSource(
     return formatKey("0");
   }
 
+  /** Returns the SQL that hashes the columns of {@code row}, as {@code unique.sql} does. */
+  static String createHash(String row, List<String> names, String seed) {
+    String hash = seed;
+    for (String name : names) {
+      hash = "fencecache.hash_value(%s.%s, %s)".formatted(row, Sql.quoteIdentifier(name), hash);
+    }
+    return hash;
+  }
+
   private String createKeyPair(String oldRow, String newRow, String changeTest) {
     return createKey(oldRow, newRow, TriggerFunction.createChangeTest(keyNames, oldRow, newRow))
         + ",\n      "
@@ -50,16 +53,9 @@ record EditSource(
 
   /** {@code IS NULL} would test the row's columns. */
   private String createKey(String row, String otherRow, String changeTest) {
-    String hash =
-        "pg_catalog.hash_record_extended(ROW(%s), '%s'::pg_catalog.int8)"
-            .formatted(Sql.joinIdentifiers(row + ".", keyNames), keyNames.hashCode());
-    String rowTest =
-        skipsNullKey
-            ? "pg_catalog.int4eq(pg_catalog.num_nulls(%s), 0)"
-                .formatted(Sql.joinIdentifiers(row + ".", keyNames))
-            : row + " IS DISTINCT FROM NULL";
-    return "CASE WHEN %s AND (%s IS NOT DISTINCT FROM NULL OR %s) THEN %s END"
-        .formatted(rowTest, otherRow, changeTest, formatKey(hash));
+    String hash = createHash(row, keyNames, "'%s'".formatted(keyNames.hashCode()));
+    return "CASE WHEN %s IS DISTINCT FROM NULL AND (%s IS NOT DISTINCT FROM NULL OR %s) THEN %s END"
+        .formatted(row, otherRow, changeTest, formatKey(hash));
   }
 
   private String formatKey(String hash) {

@@ -19,19 +19,14 @@ final class EditSources {
    * all rows apart. Otherwise each key of a view has one, which its rows share.
    *
    * @param tableSource that of the cached table, if it is installed
-   * @param singleRowViews the views of this table that show one row. Each key has its own edit key,
-   *     since a row that was deleted or filtered out can return to it under a new primary key.
+   * @param rowKeyNames the key of the cached table, or else the primary key, if that has a hash
    */
   static List<EditSource> listSources(
-      @Nullable Source tableSource,
-      List<Source> viewSources,
-      List<String> primaryKeyNames,
-      List<CachedView> singleRowViews) {
+      @Nullable Source tableSource, List<Source> viewSources, List<String> rowKeyNames) {
     if (tableSource != null && tableSource.allColumns()) {
       return List.of();
     }
     List<String> tableColumns = tableSource == null ? List.of() : tableSource.columnNames();
-    List<String> rowKeyNames = tableSource == null ? primaryKeyNames : tableSource.key().names();
     var sourcesByKey = new LinkedHashMap<List<String>, EditSource>();
     for (Source source : viewSources) {
       List<String> viewOnlyColumns =
@@ -42,33 +37,7 @@ final class EditSources {
       List<String> keyNames = rowKeyNames.isEmpty() ? source.key().names() : rowKeyNames;
       addSource(
           sourcesByKey,
-          new EditSource(
-              source.table(),
-              keyNames,
-              viewOnlyColumns,
-              source.allColumns(),
-              /* skipsNullKey= */ false));
-    }
-    if (tableSource == null) {
-      for (CachedView view : singleRowViews) {
-        // A listing's key and filters can name the columns of its joins.
-        List<String> ownColumns = view.listSources().getFirst().columnNames();
-        if (ownColumns.containsAll(view.key().names())) {
-          List<String> filterColumns =
-              view.selection().filters().stream()
-                  .map(Filter::column)
-                  .filter(ownColumns::contains)
-                  .toList();
-          addSource(
-              sourcesByKey,
-              new EditSource(
-                  view.table(),
-                  view.key().names(),
-                  filterColumns,
-                  /* allColumns= */ false,
-                  /* skipsNullKey= */ true));
-        }
-      }
+          new EditSource(source.table(), keyNames, viewOnlyColumns, source.allColumns()));
     }
     return List.copyOf(sourcesByKey.values());
   }
@@ -78,7 +47,7 @@ final class EditSources {
     List<String> keyNames = source.keyNames();
     EditSource earlier =
         sourcesByKey.getOrDefault(
-            keyNames, new EditSource(source.table(), keyNames, keyNames, false, true));
+            keyNames, new EditSource(source.table(), keyNames, keyNames, false));
     sourcesByKey.put(
         keyNames,
         new EditSource(
@@ -87,7 +56,6 @@ final class EditSources {
             Stream.concat(earlier.columnNames().stream(), source.columnNames().stream())
                 .distinct()
                 .toList(),
-            earlier.allColumns() || source.allColumns(),
-            earlier.skipsNullKey() && source.skipsNullKey()));
+            earlier.allColumns() || source.allColumns()));
   }
 }

@@ -44,6 +44,7 @@ final class SchemaFiles {
           "json.sql",
           "write.sql",
           "request.sql",
+          "unique.sql",
           "permit.sql",
           "commit.sql",
           "planned.sql",

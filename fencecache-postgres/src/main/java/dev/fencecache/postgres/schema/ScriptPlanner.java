@@ -34,19 +34,28 @@ final class ScriptPlanner {
       """;
 
   /**
-   * Has no names unless each column's type has a 64-bit hash function of its own. The other columns
-   * alone could be equal in all rows, like a tenant's id.
+   * Returns the unique indexes and exclusion constraints of a table and its partitions. One is
+   * plain only if each column's type has a 64-bit hash function of its own.
    */
-  private static final String PRIMARY_KEY_QUERY =
+  private static final String UNIQUE_INDEX_QUERY =
       """
-      SELECT CASE WHEN bool_and(base.typtype = 'e' OR base.oid = 'varchar'::regtype OR EXISTS (
-                 SELECT FROM pg_opclass JOIN pg_am am ON am.oid = opcmethod
-                   JOIN pg_amproc ON amprocfamily = opcfamily AND amproclefttype = opcintype AND amprocnum = 2
-                  WHERE amname = 'hash' AND opcdefault AND opcintype = base.oid))
-             THEN array_agg(attname::text ORDER BY attname) ELSE '{}' END AS names
-        FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
-        JOIN pg_type t ON t.oid = atttypid JOIN pg_type base ON base.oid = coalesce(nullif(t.typbasetype, 0), t.oid)
-       WHERE conrelid = to_regclass(?) AND contype = 'p'
+      WITH RECURSIVE member (id) AS (
+        SELECT to_regclass(?)::oid UNION ALL SELECT inhrelid FROM pg_inherits JOIN member ON id = inhparent)
+      SELECT DISTINCT key_names, indisprimary AND id = to_regclass(?) AS is_primary,
+             has_hashes AND indexprs IS NULL AND indpred IS NULL AND NOT indnullsnotdistinct AS is_plain,
+             ARRAY(SELECT attname::text FROM pg_attribute
+                    WHERE attrelid = id AND (attname = ANY (key_names)
+                          OR strpos(concat(indexprs, indpred), concat(':varattno ', attnum, ' ')) > 0)
+                    ORDER BY attname) AS column_names
+        FROM member JOIN pg_index ON indrelid = id AND (indisunique OR indisexclusion), LATERAL (
+          SELECT coalesce(array_agg(attname::text ORDER BY number), '{}') AS key_names,
+                 bool_and(base.typtype = 'e' OR base.oid = 'varchar'::regtype OR EXISTS (
+                   SELECT FROM pg_opclass JOIN pg_am am ON am.oid = opcmethod
+                     JOIN pg_amproc ON amprocfamily = opcfamily AND amproclefttype = opcintype AND amprocnum = 2
+                    WHERE amname = 'hash' AND opcdefault AND opcintype = base.oid)) AS has_hashes
+            FROM generate_series(0, indnkeyatts - 1) number JOIN pg_attribute ON attrelid = id AND attnum = indkey[number]
+            JOIN pg_type t ON t.oid = atttypid JOIN pg_type base ON base.oid = coalesce(nullif(t.typbasetype, 0), t.oid)) keys
+       ORDER BY 1, 2, 3, 4
       """;
 
   /** The table of the reserved rows may not exist yet. Its columns are listed in their order. */
@@ -218,10 +227,25 @@ final class ScriptPlanner {
             Sql.wrapInTransaction(TRIGGER_QUERY),
             table.toSql(),
             table.toTriggerFunction());
+    List<Row> indexRows =
+        Sql.queryRows(
+            connection, Sql.wrapInTransaction(UNIQUE_INDEX_QUERY), table.toSql(), table.toSql());
+    // The hashable columns of a primary key can be equal in all rows, like a tenant's id.
     List<String> primaryKeyNames =
-        Sql.queryRow(connection, Sql.wrapInTransaction(PRIMARY_KEY_QUERY), table.toSql())
-            .getStrings("names");
-    var function = new TriggerFunction(table, definitions, primaryKeyNames);
+        indexRows.stream()
+            .filter(row -> row.isTrue("is_primary") && row.isTrue("is_plain"))
+            .flatMap(row -> row.getStrings("column_names").stream())
+            .toList();
+    List<UniqueIndexes.Index> indexes =
+        indexRows.stream()
+            .map(
+                row ->
+                    new UniqueIndexes.Index(
+                        row.getStrings("key_names"),
+                        row.getStrings("column_names"),
+                        row.isTrue("is_plain")))
+            .toList();
+    var function = new TriggerFunction(table, definitions, primaryKeyNames, indexes);
     boolean hasTable = state.isTrue("has_table");
     boolean mustDrop = !function.isNeeded() || state.isTrue("is_on_other_table");
     int statementCount = triggerStatements.size();

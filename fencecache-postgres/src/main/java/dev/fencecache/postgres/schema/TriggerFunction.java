@@ -3,6 +3,7 @@ package dev.fencecache.postgres.schema;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.Definition.Source;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -54,11 +55,7 @@ final class TriggerFunction {
     LISTING
   }
 
-  private record Use(Kind kind, Definition definition, Source source, int sourceIndex) {
-    boolean showsSingleRow() {
-      return sourceIndex == 0 && definition instanceof CachedView view && !view.list();
-    }
-  }
+  private record Use(Kind kind, Definition definition, Source source, int sourceIndex) {}
 
   private final TableName table;
 
@@ -67,10 +64,14 @@ final class TriggerFunction {
 
   private final List<EditSource> editSources;
   private final ChangeSegments segments;
+  private final UniqueIndexes uniqueIndexes;
 
   /** {@code primaryKeyNames} is empty unless the table has a primary key that can be hashed. */
   TriggerFunction(
-      TableName table, Collection<Definition> definitions, List<String> primaryKeyNames) {
+      TableName table,
+      Collection<Definition> definitions,
+      List<String> primaryKeyNames,
+      List<UniqueIndexes.Index> indexes) {
     this.table = table;
     uses =
         definitions.stream()
@@ -89,15 +90,11 @@ final class TriggerFunction {
         !uses.isEmpty() && uses.getFirst().kind == Kind.TABLE ? uses.getFirst().source : null;
     List<Source> viewSources =
         uses.stream().filter(use -> use.kind != Kind.TABLE).map(Use::source).toList();
-    editSources =
-        EditSources.listSources(
-            tableSource,
-            viewSources,
-            primaryKeyNames,
-            uses.stream()
-                .filter(Use::showsSingleRow)
-                .map(use -> (CachedView) use.definition)
-                .toList());
+    List<String> rowKeyNames = tableSource == null ? primaryKeyNames : tableSource.key().names();
+    editSources = EditSources.listSources(tableSource, viewSources, rowKeyNames);
+    String tablePrefix =
+        tableSource == null ? "NULL" : Sql.quoteLiteral(uses.getFirst().definition.keyPrefix());
+    uniqueIndexes = new UniqueIndexes(table, tablePrefix, rowKeyNames, indexes);
   }
 
   private static Stream<Use> streamUses(Definition definition) {
@@ -114,7 +111,10 @@ final class TriggerFunction {
     return !uses.isEmpty();
   }
 
-  /** Returns the columns that the function reads by name, other than for edit keys. */
+  /**
+   * Returns the columns that the function reads by name, other than for edit keys and unique
+   * indexes.
+   */
   List<String> listColumnNames() {
     return uses.stream().flatMap(use -> use.source.columnNames().stream()).distinct().toList();
   }
@@ -135,6 +135,9 @@ final class TriggerFunction {
                 Sql.quoteLiteral(table.toSql()),
                 String.join(",", columnNumbers),
                 Scripts.quoteArray(listColumnNames()));
+    // The last element is no key. It asks for those that the others lack.
+    var uniqueElements = new ArrayList<>(uniqueIndexes.listReleasedKeys());
+    uniqueElements.add("CASE WHEN %s THEN '' END".formatted(uniqueIndexes.createOtherKeyTest()));
     return """
 
       DECLARE
@@ -160,21 +163,27 @@ final class TriggerFunction {
             %2$s END;
         EXCEPTION WHEN %12$s THEN
           keys := fencecache.evaluate_keys(OLD, NEW, %16$s, %3$s);
+          keys[%20$s] := '';
         END;
         IF (%13$s) IS NOT TRUE THEN
           PERFORM fencecache.record_renumbered_write(%1$s);
       %15$s\
         END IF;
       %4$s%5$s\
+        IF keys[%20$s] IS NOT NULL THEN
+          %21$s;
+        END IF;
         %14$s;
       END
       """
         .formatted(
             quotePrefixes(),
-            formatKeyArray(use -> createKeyPair(use, "OLD", "NEW"), EditSource::createKeyPair),
+            formatKeyArray(
+                use -> createKeyPair(use, "OLD", "NEW"), EditSource::createKeyPair, uniqueElements),
             formatKeyArray(
                 use -> Sql.quoteLiteral(createKeyQuery(use)),
-                source -> Sql.quoteLiteral(source.createKeyQuery())),
+                source -> Sql.quoteLiteral(source.createKeyQuery()),
+                List.of()),
             hasTable ? createRowStatements(INSERT_LOCKED_WRITE) : createMarkerStatement(),
             createViewStatements(hasTable ? 1 : 0),
             MAX_TRANSACTION_WRITE_COUNT,
@@ -188,19 +197,33 @@ final class TriggerFunction {
             createReturnStatement(),
             hasTable ? createOtherTablePath() : "",
             formatKeyArray(
-                use -> Sql.quoteLiteral(use.definition.keyPrefix()), EditSource::createFallbackKey),
+                use -> Sql.quoteLiteral(use.definition.keyPrefix()),
+                EditSource::createFallbackKey,
+                List.of()),
             hasView ? "" : createLengthTest("written_key") + " OR ",
             SIZE_CHECK_INTERVAL,
-            segments.createRenewalCall());
+            segments.createRenewalCall(),
+            countPairedKeys() + uniqueElements.size(),
+            uniqueIndexes.createRecordStatement(quotePrefixes()));
   }
 
-  /** Returns an SQL array in the order of {@code keys}: the table, views, edit keys, listings. */
+  private int countPairedKeys() {
+    return 2 * (uses.size() + editSources.size());
+  }
+
+  /**
+   * Returns an SQL array in the order of {@code keys}: the table, views, edit keys, listings, and
+   * {@code lastElements}.
+   */
   private String formatKeyArray(
-      Function<Use, String> useFormatter, Function<EditSource, String> editFormatter) {
+      Function<Use, String> useFormatter,
+      Function<EditSource, String> editFormatter,
+      List<String> lastElements) {
     return Stream.of(
             uses.stream().filter(use -> use.kind != Kind.LISTING).map(useFormatter),
             editSources.stream().map(editFormatter),
-            uses.stream().filter(use -> use.kind == Kind.LISTING).map(useFormatter))
+            uses.stream().filter(use -> use.kind == Kind.LISTING).map(useFormatter),
+            lastElements.stream())
         .flatMap(Function.identity())
         .collect(Collectors.joining(",\n      ", "ARRAY[", "]"));
   }
@@ -281,6 +304,7 @@ final class TriggerFunction {
             Sql.quoteLiteral(table.toSql()) + "::pg_catalog.regclass IS NOT NULL",
             use.source.key().createSameOrNullTest("OLD.", "NEW."),
             HAS_BULK_WRITE + " IS NOT TRUE",
+            "NOT " + uniqueIndexes.createChangeTest(),
             createValueTest(use, "OLD", "NEW"));
     return """
         IF OLD IS DISTINCT FROM NULL THEN
@@ -335,19 +359,28 @@ final class TriggerFunction {
         .formatted(AffectedViews.formatMarker(table));
   }
 
-  /** Records the pairs of {@code keys} from {@code firstIndex}. */
+  /**
+   * Records the pairs of {@code keys} from {@code firstIndex}, and the released keys after them.
+   */
   private String createViewStatements(int firstIndex) {
     int listingIndex =
         editSources.size() + (int) uses.stream().filter(use -> use.kind != Kind.LISTING).count();
-    var statements = new StringBuilder();
+    int releasedKeyCount = uniqueIndexes.listReleasedKeys().size();
+    var slices = new ArrayList<String>();
     if (listingIndex > firstIndex) {
-      statements.append(
-          createViewInsert("keys[%s:%s]".formatted(2 * firstIndex + 1, 2 * listingIndex)));
+      slices.add("keys[%s:%s]".formatted(2 * firstIndex + 1, 2 * listingIndex));
     }
-    statements.append(segments.createLookup("keys[%s:]".formatted(2 * listingIndex + 1)));
-    for (int keyIndex = 2 * listingIndex;
-        keyIndex < 2 * (uses.size() + editSources.size());
-        keyIndex++) {
+    if (releasedKeyCount > 0) {
+      slices.add(
+          "keys[%s:%s]".formatted(countPairedKeys() + 1, countPairedKeys() + releasedKeyCount));
+    }
+    var statements = new StringBuilder();
+    slices.stream()
+        .reduce("pg_catalog.array_cat(%s, %s)"::formatted)
+        .ifPresent(keys -> statements.append(createViewInsert(keys)));
+    statements.append(
+        segments.createLookup("keys[%s:%s]".formatted(2 * listingIndex + 1, countPairedKeys())));
+    for (int keyIndex = 2 * listingIndex; keyIndex < countPairedKeys(); keyIndex++) {
       Use use = uses.get(keyIndex / 2 - editSources.size());
       statements.append(
           """

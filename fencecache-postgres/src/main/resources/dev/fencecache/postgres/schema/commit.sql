@@ -294,7 +294,12 @@ BEGIN
         FROM unnest(writes) GROUP BY 1;
     RETURN;
   END IF;
-  PERFORM fencecache.apply_role_settings(), fencecache.load_function_indexes(key_prefixes);
+  -- A rule's rows fire their triggers at the same depth as those that the writes name.
+  PERFORM fencecache.apply_role_settings(), fencecache.load_function_indexes(key_prefixes),
+          CASE WHEN has_permits THEN fencecache.set_permit_prefixes(CASE WHEN NOT EXISTS (
+            SELECT FROM fencecache.cached_table WHERE key_prefix = ANY (key_prefixes) AND EXISTS (
+              SELECT FROM pg_rewrite WHERE ev_class = to_regclass(format('%I.%I', schema_name, table_name)) OFFSET 0))
+            THEN key_prefixes END) END;
   IF cardinality(writes) > 1 THEN
     SELECT * INTO exclusive_prefixes, is_ordered FROM fencecache.classify_prefixes(key_prefixes);
     is_ordered := is_ordered OR prunes_partitions;

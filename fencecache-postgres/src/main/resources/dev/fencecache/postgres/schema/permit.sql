@@ -81,11 +81,12 @@ BEGIN
   END IF;
 END $$;
 
--- Returns each key that this transaction has written under a permit once, since many writes can share one.
+-- Returns the keys to compare for this transaction's writes under a permit, each once, since many can share one.
 CREATE OR REPLACE FUNCTION fencecache.list_permitted_keys() RETURNS TABLE (key text, permit_number bigint)
 LANGUAGE sql STABLE AS $$
-  SELECT key, min(permit_number) FROM fencecache.outbox
-   WHERE transaction_id = pg_current_xact_id_if_assigned() AND permit_number IS NOT NULL GROUP BY key
+  SELECT fencecache.get_compared_key(key), min(permit_number) FROM fencecache.outbox
+   WHERE transaction_id = pg_current_xact_id_if_assigned() AND permit_number IS NOT NULL
+     AND fencecache.get_compared_key(key) IS NOT NULL GROUP BY 1
 $$;
 
 -- An insert has no conflict with a delete that its snapshot cannot see, and a migration that it cannot see can have

@@ -90,7 +90,8 @@ DECLARE
   cached record;
 BEGIN
   SELECT key_columns, key_types, set_config('fencecache.offset_sum', version_offset::text, true),
-         set_config('fencecache.synchronous_commit', current_setting('synchronous_commit'), true)
+         set_config('fencecache.synchronous_commit', current_setting('synchronous_commit'), true),
+         CASE WHEN w.permit_number <> -1 THEN fencecache.set_permit_prefixes(ARRAY[w.key_prefix]) END
     INTO cached FROM fencecache.cached_table
    WHERE key_prefix = w.key_prefix AND current_setting('default_transaction_isolation') = 'read committed'
      AND NOT EXISTS (SELECT FROM fencecache.request WHERE id = w.request_id)

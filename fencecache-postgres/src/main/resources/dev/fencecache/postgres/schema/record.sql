@@ -38,6 +38,13 @@ BEGIN
   RETURN pg_typeof(value) = ANY (type_ids);
 END $$;
 
+-- Equal values have equal hashes under all settings. PostgreSQL's hash of a bigint is that of the XOR of its halves,
+-- so its text is hashed too. Its hashes of NULL and of empty values ignore a seed, so that is hashed by itself.
+CREATE OR REPLACE FUNCTION fencecache.hash_value(value anyelement, seed bigint) RETURNS bigint LANGUAGE sql STABLE AS $$
+  SELECT pg_catalog.int8xor(pg_catalog.hashint4extended(0, seed), pg_catalog.hash_record_extended(ROW(value,
+    CASE WHEN fencecache.has_type(CASE WHEN false THEN value END, '{pg_catalog.int8}') THEN pg_catalog.concat(value) END), 1))
+$$;
+
 -- Whether member_id is table_id or one of its partitions, at any depth. table_id can be NULL.
 CREATE OR REPLACE FUNCTION fencecache.is_member_table(member_id oid, table_id oid) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$

@@ -1,0 +1,99 @@
+package dev.fencecache.postgres.schema;
+
+import dev.fencecache.postgres.jdbc.Sql;
+import java.util.List;
+
+/**
+ * Generates the SQL by which a table's trigger records the keys of its unique indexes. See {@code
+ * unique.sql}. The indexes at the time of {@code install} only make that cheaper: the trigger looks
+ * up the current ones when it is planned.
+ */
+final class UniqueIndexes {
+  /**
+   * A unique index or exclusion constraint.
+   *
+   * @param keyNames its key columns that are no expressions, in their order
+   * @param columnNames every column that its keys and predicate read
+   * @param isPlain whether it has no expression or predicate, and each key column has a hash
+   */
+  record Index(List<String> keyNames, List<String> columnNames, boolean isPlain) {}
+
+  private final TableName table;
+  private final String indirectWriteTest;
+  private final String description;
+  private final List<String> columnNames;
+  private final List<List<String>> plainNameLists;
+
+  /**
+   * Omits the {@code indexes} that contain {@code rowKeyNames}, by which writes are compared
+   * anyway.
+   *
+   * @param tablePrefix the SQL for the table's key prefix, which is NULL unless it is installed
+   */
+  UniqueIndexes(
+      TableName table, String tablePrefix, List<String> rowKeyNames, List<Index> indexes) {
+    this.table = table;
+    indirectWriteTest = "fencecache.is_indirect_write(%s)".formatted(tablePrefix);
+    description =
+        "fencecache.describe_unique_indexes(CASE WHEN false THEN OLD END, %s::pg_catalog.text[])"
+            .formatted(Scripts.quoteArray(rowKeyNames));
+    List<Index> otherIndexes =
+        indexes.stream()
+            .filter(index -> rowKeyNames.isEmpty() || !index.keyNames.containsAll(rowKeyNames))
+            .toList();
+    columnNames =
+        otherIndexes.stream().flatMap(index -> index.columnNames.stream()).distinct().toList();
+    plainNameLists =
+        otherIndexes.stream().filter(Index::isPlain).map(Index::keyNames).distinct().toList();
+  }
+
+  /** Tests whether the write can release or claim a key. */
+  String createChangeTest() {
+    String unknownColumnTest =
+        "pg_catalog.oideq(TG_RELID, %s) IS NOT TRUE".formatted(createColumnMatch());
+    return columnNames.isEmpty()
+        ? "(" + unknownColumnTest + ")"
+        : "(%s OR OLD IS NOT DISTINCT FROM NULL OR NEW IS NOT DISTINCT FROM NULL OR %s)"
+            .formatted(
+                unknownColumnTest, TriggerFunction.createChangeTest(columnNames, "OLD", "NEW"));
+  }
+
+  /** Returns the key that {@code OLD} releases in each plain index, or NULL. */
+  List<String> listReleasedKeys() {
+    return plainNameLists.stream().map(this::createReleasedKey).toList();
+  }
+
+  /** Tests whether the write can have a key that {@link #listReleasedKeys} lacks. */
+  String createOtherKeyTest() {
+    return "%s AND ((fencecache.has_other_index(%s, %s) AND OLD IS DISTINCT FROM NULL) OR %s)"
+        .formatted(createChangeTest(), description, quoteJson(plainNameLists), indirectWriteTest);
+  }
+
+  /** Records all keys of the write, or else invalidates {@code prefixes}. */
+  String createRecordStatement(String prefixes) {
+    return """
+      PERFORM fencecache.record_unique_keys(OLD, NEW, %1$s, %2$s,
+            pg_catalog.jsonb_object_field_text(%2$s, 'table_id')::pg_catalog.oid, '%3$s', %4$s)"""
+        .formatted(indirectWriteTest, description, table.toTriggerFunction(), prefixes);
+  }
+
+  private String createColumnMatch() {
+    return "fencecache.match_index_columns(%s, %s)".formatted(description, quoteJson(columnNames));
+  }
+
+  private String createReleasedKey(List<String> keyNames) {
+    String seed = "fencecache.find_index_seed(%s, %s)".formatted(description, quoteJson(keyNames));
+    return """
+      CASE WHEN %s AND pg_catalog.int4eq(pg_catalog.num_nulls(%s), 0)
+              THEN fencecache.format_unique_key('%s', %s, false) END"""
+        .formatted(
+            TriggerFunction.createChangeTest(keyNames, "OLD", "NEW"),
+            Sql.joinIdentifiers("OLD.", keyNames),
+            table.toTriggerFunction(),
+            EditSource.createHash("OLD", keyNames, seed));
+  }
+
+  private static String quoteJson(List<?> elements) {
+    return Sql.quoteLiteral(Definition.MAPPER.valueToTree(elements).toString());
+  }
+}
