@@ -16,7 +16,7 @@ a running cluster that compared values and ETags with the database. The table ch
 | Standbys in cascade are seen | A listed standby behind an unlisted one hid it | Receivers are matched to senders | `UnlistedStandbyIT` |
 | `uninstall` and `install` start empty | A running origin never recorded a known standby again | The matcher notices that its records changed | `UnlistedStandbyIT` |
 | An ETag of a lost commit matches nothing | After `CREATE DATABASE TEMPLATE` replaced the database of a stopped cluster, the old ETag got 304 and passed `If-Match` | The identity includes the database's OID | `ForkIT` |
-| The same, for views | A fork missed prepared transactions, and all writes after the first 12,000 | It reads the whole outbox. With a prepared transaction and a view, the history has no ancestor. | `ForkIT` |
+| The same, for views | A fork missed prepared transactions, and all writes after the first 12,000 | It reads the whole outbox. With a prepared transaction, it invalidates the views. | `ForkIT` |
 | A changed trigger is noticed | One redefined with fewer events, `UPDATE OF` or `WHEN` invalidated once and then missed writes | The table is not served | `PlainSqlIT` |
 | Spring: call `recordDatabaseCommit()` outside a transaction | By reading, a plain `JdbcTemplate.update` did not reach the user's session | A proxy around each `DataSource` records it | `StarterIT` |
 | Spring: other threads share a session | By reading, neither did a request's `@Async` edit | A `TaskDecorator` passes the session on | `StarterIT` |

@@ -1,15 +1,16 @@
 /*
  * The versions of one key of a PostgreSQL view across a failover that loses a suffix of the WAL.
  *
- * Properties: no version denotes two values, and the value at the fork keeps its version.
+ * Properties: no version denotes two values, and the value at the fork keeps its version unless
+ * the view is invalidated.
  *
  * A value is the set of visible writers. They share no lock, so two can have one number, and they
  * can become visible in another order than that of their commit records. A prepared writer can
- * commit on the promoted server.
+ * commit on the promoted server. An earlier fork has raised every write, and the list of forks can be full.
  */
 #include "include/choice.pml"
 
-/* Exceeds every version before the failover. */
+/* Exceeds every number plus count. */
 #define RAISE (2 * ROUND_COUNT + WRITER_COUNT + 6)
 #define WRITER_BIT (1 << i)
 
@@ -27,9 +28,11 @@ bool is_promoted;
 byte fork_number;  /* 0 until the new history has begun. */
 byte added_number; /* That of the outbox row that the fork adds, or 0. */
 byte version_offset;
+byte earlier_fork_offset = RAISE;
+bool is_invalidated;
 
 /* The checker's record. */
-byte values_by_version[3 * RAISE];
+byte values_by_version[4 * RAISE];
 byte fork_value, fork_version;
 
 byte i, version, write_count;
@@ -51,8 +54,8 @@ inline compute_version(writers) {
     :: else
     fi
   }
-  version = version_offset + version + (fork_number != 0 && version >= fork_number -> RAISE : 0) +
-            write_count
+  version = version_offset + version + (version != 0 -> earlier_fork_offset : 0) +
+            (fork_number != 0 && version >= fork_number -> RAISE : 0) + write_count
 }
 
 inline fork_history() {
@@ -68,6 +71,18 @@ inline fork_history() {
 #endif
 }
 
+inline invalidate_view() {
+#ifndef MUTANT_RAISED_VIEW_STAYS_CACHED
+  is_invalidated = true;
+#endif
+#ifdef MUTANT_EARLIER_FORKS_DROPPED
+  version_offset = RAISE;
+#else
+  version_offset = earlier_fork_offset + RAISE;
+#endif
+  earlier_fork_offset = 0
+}
+
 #define NEEDS_HISTORY (is_promoted && fork_number == 0 && version_offset == 0)
 
 #ifdef MUTANT_PREPARED_WRITER_IGNORED
@@ -80,7 +95,7 @@ inline run_round() {
   round_count++;
   if
   :: NEEDS_HISTORY && !HAS_PREPARED_WRITER -> fork_history()
-  :: NEEDS_HISTORY && HAS_PREPARED_WRITER -> version_offset = RAISE /* It has no ancestor. */
+  :: NEEDS_HISTORY -> invalidate_view() /* A writer is prepared, or the list of forks is full. */
   :: else
   fi;
   primary.sequence = primary.sequence + 2;
@@ -91,7 +106,7 @@ inline run_round() {
 inline read_key() {
   compute_version(visible);
   assert(values_by_version[version] == 0 || values_by_version[version] == visible + 1);
-  assert(!is_promoted || version_offset != 0 || visible != fork_value || version == fork_version);
+  assert(!is_promoted || is_invalidated || visible != fork_value || version == fork_version);
   values_by_version[version] = visible + 1
 }
 

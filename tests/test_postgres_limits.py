@@ -17,7 +17,6 @@ TABLE_SQL = "CREATE TABLE product (id int PRIMARY KEY); INSERT INTO product VALU
 MAX_STALENESS_S = 5
 
 
-@expect_failure("a fork cannot see the view keys of a prepared transaction, so the history is reset")
 def test_token_survives_restart_with_view_and_prepared_transaction(
     directory: Path, database: Database, cluster: Cluster
 ) -> None:

@@ -167,6 +167,40 @@ class ForkIT extends PostgresFixture {
   }
 
   @Test
+  void keepsLogAndInvalidatesOnlyViewsAtRestartWithPreparedTransaction() throws Exception {
+    long version = origin.read("product:1").version();
+    long viewVersion = origin.read("page:1").version();
+    runSql("BEGIN; UPDATE product SET price = 21 WHERE id = 2; PREPARE TRANSACTION 'open'");
+    registerResource(() -> server.runSql("ROLLBACK PREPARED 'open'"));
+
+    LogPosition head = restartServerAndOrigin();
+
+    assertThat(origin.listInvalidations(head)).containsExactly("page:*");
+    assertThat(origin.read("product:1").version()).isEqualTo(version);
+    assertThat(origin.read("page:1").version()).isGreaterThan(viewVersion);
+  }
+
+  @Test
+  void keepsLogAndInvalidatesOnlyPrefixWithThousandForks() throws Exception {
+    runSql(
+        """
+        BEGIN; SET LOCAL fencecache.is_own_write = on;
+        UPDATE fencecache.cached_table
+           SET fork_numbers = array_fill(2, '{1000}'), fork_offsets = array_fill(1::bigint << 40, '{1000}')
+         WHERE key_prefix = 'product:';
+        COMMIT
+        """);
+    long version = origin.commit(createWrite("product:1", "{\"price\": 11}")).versions()[0];
+
+    LogPosition head = restartServerAndOrigin();
+
+    assertThat(origin.listInvalidations(head)).containsExactly("product:*");
+    assertThat(origin.read("product:1").version()).isGreaterThan(version);
+    head = restartServerAndOrigin();
+    assertThat(origin.listInvalidations(head)).isEmpty();
+  }
+
+  @Test
   void exceedsLostVersionsInTableThatChangedBeforeFirstRound() throws Exception {
     LocalServer standby = copyServer();
     for (int price = 100; price < 200; price++) {
@@ -223,6 +257,17 @@ class ForkIT extends PostgresFixture {
         startOrigin(PRIMARY_ID, Mode.PRIMARY, List.of(new Instance(PRIMARY_ID, copyUrl, true)));
     assertThat(restored.read("product:1").version()).isGreaterThan(lostVersion);
     assertThat(restored.probe().historyId()).isNotEqualTo(start.historyId());
+  }
+
+  /** Returns the last position from before the restart, in the new history. */
+  private LogPosition restartServerAndOrigin() throws Exception {
+    LogPosition head = origin.probe();
+    closeResource(origin);
+    server.stop();
+    server.start();
+    origin = startPrimaryOrigin();
+    assertThat(origin.getLineage().containsPosition(head)).as("earlier position").isTrue();
+    return origin.getLineage().translatePosition(head);
   }
 
   private long updateAndReadVersion(LocalServer primary) {

@@ -164,6 +164,34 @@ RETURNS void LANGUAGE sql AS $$
    WHERE true;
 $$;
 
+-- Returns the batch appended with the prefixes whose versions a fork cannot keep, and raises those versions.
+-- A fork raises the view keys of the transactions that survived, and cannot see a prepared one's. Only our own
+-- transactions write a listing's keys.
+CREATE OR REPLACE FUNCTION fencecache.invalidate_unforkable_prefixes(INOUT appended fencecache.batch)
+LANGUAGE plpgsql AS $$
+DECLARE
+  max_fork_count CONSTANT integer := 1000;
+  invalidated record;
+BEGIN
+  FOR invalidated IN
+    UPDATE fencecache.cached_table t
+       SET version_offset = fencecache.compute_version(t, nextval('fencecache.write_number')),
+           fork_numbers = '{}', fork_offsets = '{}'
+      FROM (SELECT key_prefix, CASE
+              WHEN cardinality(fork_numbers) >= max_fork_count
+                THEN format('a restart or promotion after fork_count=%s others', max_fork_count)
+              WHEN definition::json ->> 'kind' = 'view' AND key_prefix NOT IN (SELECT key_prefix FROM fencecache.listing)
+               AND EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database())
+                THEN 'a restart or promotion with a prepared transaction' END
+              FROM fencecache.cached_table) checked (key_prefix, cause)
+     WHERE t.key_prefix = checked.key_prefix AND cause IS NOT NULL
+    RETURNING t.key_prefix, cause
+  LOOP
+    appended.changed_prefixes := appended.changed_prefixes || invalidated.key_prefix;
+    appended.causes := appended.causes || invalidated.cause;
+  END LOOP;
+END $$;
+
 -- Starts a log that shares nothing with the previous one, and raises every version.
 CREATE OR REPLACE FUNCTION fencecache.reset_history(first_position bigint, version_increase bigint)
 RETURNS void LANGUAGE sql AS $$
@@ -188,7 +216,6 @@ CREATE OR REPLACE FUNCTION fencecache.assign_history(
   known_history_id bigint, known_position bigint, known_version_base bigint)
 LANGUAGE plpgsql AS $$
 DECLARE
-  max_fork_count CONSTANT integer := 1000;
   history record;
   version_increase bigint;
 BEGIN
@@ -214,11 +241,8 @@ BEGIN
   version_increase := CASE WHEN history.id = 0 THEN 0 ELSE
     (1::bigint << 32) + abs(extract(epoch FROM now() - history.server_started_at) * 1e6)
     + greatest(0, known_version_base - history.version_base) END;
-  IF history.is_same_database AND history.id = head.history_id AND head.next_write_number IS NOT NULL
-     AND (SELECT max(cardinality(fork_numbers)) FROM fencecache.cached_table) < max_fork_count
-     -- A fork raises the view keys of the transactions that survived, and cannot see a prepared one's.
-     AND NOT EXISTS (SELECT FROM pg_prepared_xacts, fencecache.cached_table
-                      WHERE database = current_database() AND definition::json ->> 'kind' = 'view') THEN
+  IF history.is_same_database AND history.id = head.history_id AND head.next_write_number IS NOT NULL THEN
+    appended := fencecache.invalidate_unforkable_prefixes(appended);
     PERFORM fencecache.fork_history(head, appended.changed_prefixes, version_increase);
   ELSE
     PERFORM fencecache.reset_history(appended.position, version_increase);
