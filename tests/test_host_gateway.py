@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 import redis
-from harness import FENCECACHE, Cluster, expect_failure, find_free_port
+from harness import FENCECACHE, Cluster, find_free_port, wait_until
 from harness.gateway import put_value
 
 TIMEOUT_S = 120
@@ -208,21 +208,36 @@ def test_port_refuses_previous_value_after_restart(gateways: Gateways) -> None:
         redis.Redis(host="127.0.0.1", port=resp_port, password=password).get("product:1")
 
 
-@expect_failure("a host gateway cannot tell whether the previous value has been revoked")
 def test_port_accepts_previous_value_until_revocation(gateways: Gateways) -> None:
-    resp_port = find_free_port()
+    resp_port, http_port = find_free_port(), find_free_port()
     previous_value = gateways.cluster.read_credential("commit")
     gateways.cluster.run_command("credential", "add", "commit")
     gateways.cluster.run_command("restart")
     gateways.cluster.run_command("credential", "switch", "commit")
-    gateways.start_serving("a", f"--resp-port={resp_port}")
+    gateways.start_serving("a", f"--resp-port={resp_port}", f"--http-port={http_port}")
+    previous_caller, current_caller = (
+        redis.Redis(host="127.0.0.1", port=resp_port, password=value, single_connection_client=True)
+        for value in (previous_value, gateways.cluster.read_credential("commit")))
+    http_caller = http.client.HTTPConnection("127.0.0.1", http_port)
 
-    try:
-        reply = redis.Redis(host="127.0.0.1", port=resp_port, password=previous_value).get("product:1")
-    except redis.ResponseError as error:
-        reply = error
+    def read_http_status() -> int:
+        http_caller.request("GET", "/v1/keys/product:1", headers={"Authorization": f"Bearer {previous_value}"})
+        with http_caller.getresponse() as response:
+            response.read()
+            return response.status
 
-    assert reply is None
+    put_value(previous_caller, "product:1", "Lamp")
+    assert read_http_status() == 200
+
+    gateways.cluster.run_command("credential", "revoke", "commit")
+    gateways.cluster.run_command("restart", "relay-1")
+
+    wait_until(lambda: read_http_status() == 401, "the refusal on an open connection")
+    with pytest.raises(redis.AuthenticationError):
+        previous_caller.get("product:1")
+    with pytest.raises(redis.ResponseError, match="WRONGPASS"):
+        redis.Redis(host="127.0.0.1", port=resp_port, password=previous_value).get("product:1")
+    assert current_caller.get("product:1") == b"Lamp"
 
 
 def test_directories_admit_the_group_whatever_the_umask_is(gateways: Gateways) -> None:

@@ -3,9 +3,11 @@ package dev.fencecache.client;
 import dev.fencecache.client.engine.ClientEngine;
 import dev.fencecache.client.internal.CallTracer;
 import dev.fencecache.client.internal.ClientInternals;
+import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.NodeContext;
+import java.util.List;
 
 /** Passes package-private members to {@link ClientInternals}. */
 final class ClientAccessor implements ClientInternals.Accessor {
@@ -22,6 +24,11 @@ final class ClientAccessor implements ClientInternals.Accessor {
   @Override
   public void setTracer(FenceCacheClient client, CallTracer tracer) {
     client.guard.tracer = tracer;
+  }
+
+  @Override
+  public List<Member> getSeeds(FenceCacheClient.Builder builder) {
+    return builder.getSeeds();
   }
 
   @Override

@@ -245,6 +245,10 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
       return this;
     }
 
+    List<Member> getSeeds() {
+      return seeds;
+    }
+
     /** Sets how long a read or commit may take. The default is 3 s, which covers a failover. */
     public Builder timeout(Duration timeout) {
       settings = settings.withTimeout(timeout);

@@ -2,9 +2,11 @@ package dev.fencecache.client.internal;
 
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.engine.ClientEngine;
+import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.NodeContext;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,8 @@ public final class ClientInternals {
     Metrics getMetrics(FenceCacheClient client);
 
     void setTracer(FenceCacheClient client, CallTracer tracer);
+
+    List<Member> getSeeds(FenceCacheClient.Builder builder);
 
     FenceCacheClient.Builder setSeeds(FenceCacheClient.Builder builder, Membership membership);
 
@@ -39,6 +43,10 @@ public final class ClientInternals {
   public static FenceCacheClient.Builder createBuilder(Membership membership) {
     FenceCacheClient.Builder builder = FenceCacheClient.builder();
     return getAccessor().setSeeds(builder, membership);
+  }
+
+  public static List<Member> getSeeds(FenceCacheClient.Builder builder) {
+    return getAccessor().getSeeds(builder);
   }
 
   /**

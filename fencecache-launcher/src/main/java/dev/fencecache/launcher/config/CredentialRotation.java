@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -33,17 +34,28 @@ public record CredentialRotation(Secrets secrets, String name) {
         .toList();
   }
 
-  /**
-   * Returns the value in a holder's {@code file}, and then the next value if one exists. The
-   * previous value is omitted, since no status check would notice that a holder still accepts it.
-   */
+  /** Returns the value in a holder's {@code file}, and then the next value if one exists. */
   public static List<String> readHolderValues(Path file) {
-    var directory = new Secrets(file.toAbsolutePath().resolveSibling(""));
-    String fileName = String.valueOf(file.getFileName());
     return Stream.concat(
-            Stream.of(fileName), Stream.of(fileName + NEXT_SUFFIX).filter(directory::hasSecret))
-        .map(directory::readSecret)
+            Stream.of(getDirectory(file).readSecret(String.valueOf(file.getFileName()))),
+            readSibling(file, NEXT_SUFFIX).stream())
         .toList();
+  }
+
+  /** Returns the previous value beside a holder's {@code file}. It may have been revoked. */
+  public static Optional<String> readPreviousValue(Path file) {
+    return readSibling(file, PREVIOUS_SUFFIX);
+  }
+
+  private static Optional<String> readSibling(Path file, String suffix) {
+    Secrets directory = getDirectory(file);
+    return Optional.of(file.getFileName() + suffix)
+        .filter(directory::hasSecret)
+        .map(directory::readSecret);
+  }
+
+  private static Secrets getDirectory(Path file) {
+    return new Secrets(file.toAbsolutePath().resolveSibling(""));
   }
 
   public boolean hasCurrentValue() {

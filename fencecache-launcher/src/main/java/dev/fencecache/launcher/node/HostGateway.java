@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -54,6 +55,7 @@ public final class HostGateway implements AutoCloseable {
   private final @Nullable AdminAuthorizer adminAuthorizer;
   private final @Nullable SocketDirectory sockets;
   private final NettyRuntime runtime;
+  private final @Nullable PreviousCredential previousCredential;
   private volatile NodeState state = NodeState.STARTING;
   private @Nullable FenceCacheClient client;
   private @Nullable Gateway gateway;
@@ -80,6 +82,13 @@ public final class HostGateway implements AutoCloseable {
             .withCredential(credentials.getFirst())
             .withTls(config.caFile() == null ? null : TlsContexts.loadForClient(config.caFile()));
     sockets = config.sockets() == null ? null : new SocketDirectory(config.sockets());
+    List<Member> seeds = ClientInternals.getSeeds(FenceCacheClient.builder().seeds(config.seeds()));
+    previousCredential =
+        Optional.ofNullable(config.credentialFile())
+            .filter(_ -> ports.respPort() != null || ports.httpPort() != null)
+            .flatMap(CredentialRotation::readPreviousValue)
+            .map(value -> new PreviousCredential(clientId, transport.withCredential(value), seeds))
+            .orElse(null);
     runtime = new NettyRuntime(clientId, transport);
   }
 
@@ -102,6 +111,9 @@ public final class HostGateway implements AutoCloseable {
             .nearCacheBytes(config.gateway().nearCacheMemory().byteCount())
             .connectTimeout(timeout)
             .build();
+    if (previousCredential != null) {
+      previousCredential.start();
+    }
     if (sockets != null && sockets.acquireLock(timeout)) {
       waitForFreePorts(timeout);
     }
@@ -127,6 +139,9 @@ public final class HostGateway implements AutoCloseable {
     }
     runtime.close();
     releaseAddresses();
+    if (previousCredential != null) {
+      previousCredential.close();
+    }
   }
 
   private void releaseAddresses() throws IOException {
@@ -187,8 +202,10 @@ public final class HostGateway implements AutoCloseable {
             config.gateway().toSettings(config.redisWriteMode()));
     gateway = created;
     // The cluster decides whether the credential may commit.
-    AccessPolicy tcpPolicy =
+    AccessPolicy filePolicy =
         AccessPolicy.NONE.withGrants(acceptedDigests, Permission.READ, Permission.COMMIT);
+    AccessPolicy tcpPolicy =
+        previousCredential == null ? filePolicy : previousCredential.addGrant(filePolicy);
     AccessPolicy socketPolicy =
         tcpPolicy.withGrant(AccessPolicy.ANONYMOUS, Permission.READ, Permission.COMMIT);
     for (Listener.Protocol protocol : Listener.Protocol.values()) {
