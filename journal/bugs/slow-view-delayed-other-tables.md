@@ -5,4 +5,4 @@
 - **Cause:** Only a statement timeout of 1 s isolated a view.
 - **Fix:** A statement of over 50 ms isolates it, until a faster one.
 - **Test:** `ReadDispatcherTest.delaysNoOtherTableForSlowOne`.
-- **Cost:** Slow tables share three further connections. A view whose slow and fast keys alternate returns to the shared queue after each fast statement, so its next slow key still delays the reads that are merged with it.
+- **Cost:** Slow tables share three further connections. A view whose slow and fast keys alternate needed [a further fix](slow-keys-delayed-other-tables.md).

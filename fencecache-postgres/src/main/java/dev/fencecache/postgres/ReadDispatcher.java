@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Reads share one queue, whose statements time out quickly. Background batches have another,
  * because each takes as long as ten misses. A table or view is isolated, in a queue of its own,
  * exactly while its last statement was locked or slow, or PostgreSQL's lock table has room for too
- * few of its statements. Confined to the event loop.
+ * few of its statements. A table whose slow and fast statements alternate keeps that queue between
+ * them. Confined to the event loop.
  */
 final class ReadDispatcher {
   private static final int SHARED_QUERY_COUNT = 4;
@@ -49,6 +50,9 @@ final class ReadDispatcher {
    * A table's fixed cost is measured if a statement takes longer, because it then limits a query.
    */
   private static final long LONG_STATEMENT_NANOS = ReadAdmission.TARGET_DELAY_NANOS / 2;
+
+  /** A table that becomes slow again within this time is expected to have further slow keys. */
+  private static final long RECURRENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
   private static final long FIXED_COST_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -111,7 +115,7 @@ final class ReadDispatcher {
   private final SharedQueue sharedQueue;
   private final SharedQueue backgroundQueue;
 
-  /** A queue outlasts its table's isolation until it has run its remaining reads. */
+  /** A queue outlasts its table's isolation until it is idle and was not recently slow. */
   private final Map<String, TableQueue> tableQueuesByPrefix = new HashMap<>();
 
   private int isolatedQueryCount;
@@ -143,8 +147,8 @@ final class ReadDispatcher {
 
   /** Returns the error with which an isolated table's queue refuses new reads, or null. */
   @Nullable RequestError findRefusal(Definition definition) {
-    TableQueue queue = findIsolatedQueue(definition);
-    return queue != null && queue.isFull(wasLastReadPrimary)
+    TableQueue queue = findTableQueue(definition);
+    return queue != null && queue.state != TableState.NORMAL && queue.isFull(wasLastReadPrimary)
         ? queue.classifyRefusal(wasLastReadPrimary)
         : null;
   }
@@ -156,22 +160,25 @@ final class ReadDispatcher {
             && !overloadDetector.hasFastTable());
   }
 
-  private @Nullable TableQueue findIsolatedQueue(@Nullable Definition definition) {
-    TableQueue queue = definition == null ? null : tableQueuesByPrefix.get(definition.keyPrefix());
-    return queue == null || queue.state == TableState.NORMAL ? null : queue;
+  private @Nullable TableQueue findTableQueue(@Nullable Definition definition) {
+    return definition == null ? null : tableQueuesByPrefix.get(definition.keyPrefix());
   }
 
   private ReadQueue selectQueue(PendingRead read) {
+    // A client's background read has one key, and readers can wait on its lease.
+    boolean isBatch = read.isBackground() && read.keys().size() > 1;
+    ReadQueue selected = isBatch ? backgroundQueue : sharedQueue;
     if (hasTableQueues()) {
       for (Key key : read.keys()) {
-        TableQueue queue = findIsolatedQueue(reader.findDefinition(key));
-        if (queue != null) {
+        TableQueue queue = findTableQueue(reader.findDefinition(key));
+        if (queue != null && queue.state != TableState.NORMAL) {
           return queue;
+        } else if (queue != null && !isBatch && queue.isIntermittentlySlow()) {
+          selected = queue;
         }
       }
     }
-    // A client's background read has one key, and readers can wait on its lease.
-    return read.isBackground() && read.keys().size() > 1 ? backgroundQueue : sharedQueue;
+    return selected;
   }
 
   private TableQueue getTableQueue(Definition definition) {
@@ -222,6 +229,13 @@ final class ReadDispatcher {
     TableQueue queue = getTableQueue(statement.definition());
     boolean entersIsolation = queue.state == TableState.NORMAL && state != TableState.NORMAL;
     queue.state = state;
+    // A statement that waited for a lock, or beside a slow round, shows nothing about its keys.
+    if (state == TableState.SLOW
+        && queryState != TableState.LOCKED
+        && reader.hasSeveralTables()
+        && reader.getRoundDurationNanos() <= SLOW_STATEMENT_NANOS) {
+      queue.recordSlowStatement(entersIsolation);
+    }
     queue.lockLimit = statement.lockLimit();
     if (state != TableState.LOCKED) {
       queue.updateKeyCost(statement, /* mayIncludeLockWait= */ queryState == TableState.LOCKED);
@@ -362,6 +376,8 @@ final class ReadDispatcher {
     private final List<Integer> runningKeyCounts = new ArrayList<>();
     private TableState state = TableState.NORMAL;
     private LockLimit lockLimit = LockLimit.NONE;
+    private long lastSlowStatementNanos = context.getClock().readNanos() - RECURRENCE_NANOS;
+    private boolean hasRecurred;
     private long fixedCostNanos;
     private long nextMeasurementNanos = context.getClock().readNanos();
 
@@ -407,7 +423,20 @@ final class ReadDispatcher {
     }
 
     boolean isUnused() {
-      return state == TableState.NORMAL && isIdle();
+      return state == TableState.NORMAL && isIdle() && !wasRecentlySlow();
+    }
+
+    void recordSlowStatement(boolean followsFastStatement) {
+      hasRecurred = wasRecentlySlow() && (hasRecurred || followsFastStatement);
+      lastSlowStatementNanos = context.getClock().readNanos();
+    }
+
+    boolean isIntermittentlySlow() {
+      return hasRecurred && wasRecentlySlow();
+    }
+
+    private boolean wasRecentlySlow() {
+      return context.getClock().readNanos() - lastSlowStatementNanos < RECURRENCE_NANOS;
     }
 
     /**

@@ -203,6 +203,34 @@ class ReadDispatcherTest {
   }
 
   @Test
+  void delaysNoOtherTableForOneWithSlowAndFastKeys() {
+    product.startReads(20, 10);
+    for (int millis = 0; millis < 10_000; millis += 500) {
+      changeKeyCost(millis, Duration.ofMillis(200));
+      changeKeyCost(millis + 50, Duration.ofMillis(1));
+    }
+    runMillis(1000);
+
+    List<Outcome> outcomes = seller.startReads(1000, 5);
+
+    assertAllUseful(outcomes, 5);
+    assertThat(outcomes).allMatch(outcome -> outcome.latency.toMillis() < 10);
+  }
+
+  @Test
+  void keepsCapacityOfFastTableAfterRepeatedStallsBesideSlowOne() {
+    seller.keyCost = Duration.ofMillis(200);
+    seller.startReads(40, 6);
+    for (int millis = 500; millis < 5000; millis += 500) {
+      process.schedule(millis * 1_000_000L, () -> stallServer(Duration.ofMillis(80)));
+    }
+
+    List<Outcome> outcomes = product.startReads(25_000, 5);
+
+    assertAllUseful(outcomes, 5);
+  }
+
+  @Test
   void reportsNoOverloadForReadsThatExpireDuringStall() {
     stallServer(Duration.ofMillis(2300));
 
@@ -361,6 +389,10 @@ class ReadDispatcherTest {
   private void assertAllUseful(List<Outcome> outcomes, int remainingSeconds) {
     runMillis(remainingSeconds * 1000L + ReadLimit.TIMEOUT.toMillis());
     assertThat(outcomes).isNotEmpty().filteredOn(outcome -> !outcome.isUseful()).isEmpty();
+  }
+
+  private void changeKeyCost(long delayMillis, Duration keyCost) {
+    process.schedule(Duration.ofMillis(delayMillis).toNanos(), () -> product.keyCost = keyCost);
   }
 
   private void stallServer(Duration duration) {
