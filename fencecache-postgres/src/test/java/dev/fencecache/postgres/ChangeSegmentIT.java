@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The segments by which rounds and steps avoid the changes of a large write that is undone. */
 class ChangeSegmentIT extends ListingFixture {
-  /** The trigger's random checks start no segment within this many rows once in 10^11 times. */
+  /** The trigger makes no random check within this many rows less than once in 10^11 times. */
   private static final int LARGE_ROW_COUNT = 30_000;
 
   private String settingName = "";
@@ -33,7 +33,12 @@ class ChangeSegmentIT extends ListingFixture {
   @ParameterizedTest
   @ValueSource(strings = {"ROLLBACK", "ROLLBACK TO load; COMMIT"})
   void visitsOnlyFirstChangesOfLoadThatIsRolledBack(String rollbackSql) throws SQLException {
-    runSql("BEGIN; SAVEPOINT load;" + createInsert(100, LARGE_ROW_COUNT) + ";" + rollbackSql);
+    runSql(
+        "BEGIN; SAVEPOINT load;"
+            + createCheckCount()
+            + createInsert(100, LARGE_ROW_COUNT)
+            + ";"
+            + rollbackSql);
 
     assertThat(countChangesVisitedByRound()).isLessThan(LARGE_ROW_COUNT);
   }
@@ -43,7 +48,7 @@ class ChangeSegmentIT extends ListingFixture {
     runSql("BEGIN; SAVEPOINT load;" + createSegmentStart() + createInsert(100, 50));
     runSql("ROLLBACK TO load; COMMIT");
 
-    // The trigger can have renewed the segment.
+    // A round can also visit the dead requests of the first build.
     assertThat(countChangesVisitedByRound()).isBetween(1L, 10L);
   }
 
@@ -108,10 +113,14 @@ class ChangeSegmentIT extends ListingFixture {
         .formatted(firstId, firstId + rowCount - 1);
   }
 
-  /** Does what the trigger does at the second check in a transaction. */
+  /** Makes the trigger's next check start a segment, as after about 15,000 writes. */
+  private String createCheckCount() {
+    return "SET LOCAL %s_calls = 15;".formatted(settingName);
+  }
+
   private String createSegmentStart() {
-    return "SELECT set_config('%1$s', '{}', true); SELECT fencecache.renew_change_segment('%1$s', '{listing:}');"
-        .formatted(settingName);
+    return createCheckCount()
+        + "SELECT fencecache.renew_change_segment('%s', '{listing:}');".formatted(settingName);
   }
 
   private long countChanges(String condition) {

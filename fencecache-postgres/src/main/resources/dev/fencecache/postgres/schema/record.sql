@@ -134,22 +134,24 @@ BEGIN
   END IF;
 END $$;
 
--- One write in about 1,000 to a table of listings calls this. From a transaction's second call, its changes
+-- One write in about 1,000 to a table of listings calls this. After a transaction's first calls, its changes
 -- belong to segments of about 8,000 writes, which rounds and steps find only through a header row.
 -- A rollback, also to a savepoint, removes the later headers, so nothing visits their dead changes.
 -- The table's setting has the row ids of the current headers, and is rolled back with them.
 CREATE OR REPLACE FUNCTION fencecache.renew_change_segment(setting_name text, prefixes text[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
+  -- find_change_segment adds a third to a write's cost, and a round visits this many calls' changes in 3 ms.
+  first_call_number CONSTANT integer := 16;
   calls_per_segment CONSTANT integer := 8;
+  call_number CONSTANT integer := coalesce(nullif(current_setting(setting_name || '_calls', true), ''), '0')::integer + 1;
   new_id CONSTANT bigint := fencecache.get_next_write_id();
-  header_ids tid[] := nullif(current_setting(setting_name, true), '');
+  header_ids tid[];
 BEGIN
-  IF header_ids IS NULL THEN
-    PERFORM set_config(setting_name, '{}', true);
-  ELSIF (header_ids = '{}' OR uuid_hash(gen_random_uuid()) % calls_per_segment = 0)
-        -- A foreign rule would make RETURNING fail; see record_unverified_write.
-        AND current_setting('fencecache.has_bulk_write', true) IS DISTINCT FROM 'on' THEN
+  PERFORM set_config(setting_name || '_calls', call_number::text, true);
+  IF call_number >= first_call_number AND call_number % calls_per_segment = 0
+     -- A foreign rule would make RETURNING fail; see record_unverified_write.
+     AND current_setting('fencecache.has_bulk_write', true) IS DISTINCT FROM 'on' THEN
     WITH header AS (
       INSERT INTO fencecache.listing_change SELECT pg_current_xact_id(), -1, unnest(prefixes), new_id RETURNING ctid)
     SELECT ARRAY(TABLE header) INTO header_ids;
