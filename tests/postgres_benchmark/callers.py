@@ -18,7 +18,8 @@ from harness.gateway import put_value
 
 from .deployment import ROW_COUNT, Deployment
 
-CONNECTION_COUNT = 16
+# A call waits for a free connection only if calls take longer than this on average.
+MAX_MEAN_DURATION_S = 0.25
 MAX_DURATION_S = 600
 # Each kind of call has its own rows. Only misses use more than this many.
 RANGE_ROW_COUNT = 1000
@@ -97,13 +98,14 @@ def run_calls(deployment: Deployment, kind: str, has_ended: Event) -> list[Call]
         return Call(kind, due_at, time.monotonic() - due_at, error)
 
     run_call, calls_per_s = KINDS[kind]
+    connection_count = round(calls_per_s * MAX_MEAN_DURATION_S)
     idle_connections: queue.LifoQueue[Connections] = queue.LifoQueue()
     with contextlib.ExitStack() as stack:
-        for _ in range(CONNECTION_COUNT):
+        for _ in range(connection_count):
             idle_connections.put(Connections(
                 stack.enter_context(deployment.cluster.connect_gateway()),
                 stack.enter_context(deployment.database.open_session()) if kind in ("sync", "sql") else None))
-        executor = stack.enter_context(ThreadPoolExecutor(CONNECTION_COUNT))
+        executor = stack.enter_context(ThreadPoolExecutor(connection_count))
         # Each call of has_ended is a round trip to another process.
         end_waiter = stack.enter_context(ThreadPoolExecutor(1)).submit(has_ended.wait, MAX_DURATION_S)
         started_at = time.monotonic()
