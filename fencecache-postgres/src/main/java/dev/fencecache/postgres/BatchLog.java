@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * writes, which SQL cannot do because it does not know the key hash. The numbering is a function of
  * the checkpoint and the batches, so a restarted origin repeats it.
  *
- * <p>A large batch is loaded over several rounds, so that probes need not wait for it. Until then
+ * <p>A large batch is loaded in several queries, so that probes need not wait for it. Until then
  * the outbox ends before the head. Confined to the event loop.
  */
 final class BatchLog {
@@ -102,6 +102,11 @@ final class BatchLog {
 
   Cursor getCursor() {
     return cursor;
+  }
+
+  /** Returns whether the cursor has reached the head. */
+  boolean isLoaded() {
+    return cursor.position >= head.position();
   }
 
   /** Returns the records from the checkpoint through {@link #getCursor}. */

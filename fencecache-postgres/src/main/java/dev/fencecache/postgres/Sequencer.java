@@ -69,6 +69,9 @@ final class Sequencer {
       Sql.wrapInTransaction(
           "SELECT fencecache.suspend_listing(?, ?)", "lock_timeout=1s", "synchronous_commit=off");
 
+  /** No page follows it. A round has this cursor while the {@link PageLoader} reads the pages. */
+  private static final Cursor NO_CURSOR = new Cursor(-1, "");
+
   private static final int MAX_HARMLESS_ID_COUNT = 32;
 
   /** The result sets of the first transaction of ROUND_SQL, that of its settings included. */
@@ -114,6 +117,7 @@ final class Sequencer {
   private final NodeContext context;
   private final SqlExecutor executor;
   private final Listener listener;
+  private final PageLoader pageLoader;
   private List<Waiter> waiters = new ArrayList<>();
   private BatchLog log = new BatchLog(Lineage.NONE, 0, new long[0]);
 
@@ -141,6 +145,8 @@ final class Sequencer {
     this.context = context;
     this.executor = executor;
     this.listener = listener;
+    this.pageLoader =
+        new PageLoader(context.getClock(), executor, this::appendPage, this::requestRoundIfNeeded);
     this.roundStartNanos = context.getClock().readNanos();
   }
 
@@ -255,7 +261,8 @@ final class Sequencer {
     roundNumber++;
     roundStartNanos = context.getClock().readNanos();
     LogPosition knownHead = log.getHead();
-    Cursor cursor = log.getCursor();
+    pageLoader.cancelLateLoad();
+    Cursor cursor = pageLoader.isLoading() ? NO_CURSOR : log.getCursor();
     boolean maySkip = isIdle;
     String knownState = idleState;
     Map<String, String> suspensions = Map.copyOf(suspensionCausesByPrefix);
@@ -274,7 +281,7 @@ final class Sequencer {
               : runRound(connection, knownHead, cursor, null, ids);
         },
         /* isProbeTask= */ true,
-        this::finishRound,
+        round -> finishRound(round, !cursor.equals(NO_CURSOR)),
         this::failRound);
   }
 
@@ -318,7 +325,9 @@ final class Sequencer {
     Row head = results.get(3).getFirst();
     BatchLog newLog = null;
     if (results.get(1).getFirst().getLong("id") != knownHead.historyId()
-        || (results.get(2).isEmpty() && head.getLong("position") != cursor.position())) {
+        || (!cursor.equals(NO_CURSOR)
+            && results.get(2).isEmpty()
+            && head.getLong("position") != cursor.position())) {
       results = Sql.runStatements(connection, CHECKPOINT_SQL);
       Row history = results.get(1).getFirst();
       versionBase = history.getLong("version_base");
@@ -365,24 +374,30 @@ final class Sequencer {
     }
   }
 
-  private void finishRound(Round round) {
-    isIdle = round.newLog == null && round.pages.isEmpty();
+  private void appendPage(Page page) {
+    log.appendPage(page);
+    listener.onPage(page);
+    reportPrefixes(page);
+  }
+
+  private void finishRound(Round round, boolean hasReadPages) {
+    isIdle = hasReadPages && round.newLog == null && round.pages.isEmpty();
     wasRoundSkipped = round.idleState != null && round.idleState.equals(idleState);
     idleState = isIdle ? round.idleState : null;
     if (round.listings != null) {
       outdatedListings = round.listings;
     }
     if (round.newLog != null) {
+      pageLoader.cancelLoad();
       log = round.newLog;
       harmlessIds.clear();
       listener.onNewLog(log.getHead());
     }
-    for (Page page : round.pages) {
-      log.appendPage(page);
-      listener.onPage(page);
-      reportPrefixes(page);
-    }
+    round.pages.forEach(this::appendPage);
     log.advanceHead(round.headPosition);
+    if (hasReadPages) {
+      pageLoader.startLoadIfNeeded(log);
+    }
     listener.onRoundSuccess(round.status);
     for (Waiter waiter : takeWaiters()) {
       if (waiter.roundNumber <= roundNumber || waiter.isSequenced.getAsBoolean()) {
@@ -398,6 +413,7 @@ final class Sequencer {
     isIdle = false;
     wasRoundSkipped = false;
     idleState = null;
+    pageLoader.cancelLoad();
     listener.onRoundFailure(exception);
     takeWaiters().forEach(waiter -> waiter.failureHandler.accept(Sql.describeFailure(exception)));
     endRound("failed");
@@ -416,8 +432,15 @@ final class Sequencer {
     }
     lastRoundDurationNanos = context.getClock().readNanos() - roundStartNanos;
     isRoundPending = false;
-    if (!waiters.isEmpty()
-        || (outcome.equals("succeeded") && log.getCursor().position() < log.getHead().position())) {
+    if (!waiters.isEmpty()) {
+      requestRound(MIN_ROUND_INTERVAL);
+    } else if (outcome.equals("succeeded")) {
+      requestRoundIfNeeded();
+    }
+  }
+
+  private void requestRoundIfNeeded() {
+    if (!log.isLoaded() && !pageLoader.isLoading()) {
       requestRound(MIN_ROUND_INTERVAL);
     }
   }
