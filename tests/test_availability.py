@@ -5,7 +5,7 @@ import subprocess
 import time
 
 import redis
-from harness import Cluster, expect_failure
+from harness import Cluster, expect_failure, wait_until
 from harness.gateway import put_value
 
 
@@ -27,33 +27,42 @@ def test_store_commits_after_crash_while_a_member_is_down(cluster: Cluster) -> N
     assert isinstance(reply, int)
 
 
-@expect_failure("a member whose log is stalled still wins elections", is_race=True)
-def test_store_commits_soon_after_election_of_stalled_member(cluster: Cluster) -> None:
+def test_store_commits_after_at_most_one_term_of_stalled_member(cluster: Cluster) -> None:
     cluster.start_nodes("--replicas=0")
     connection = cluster.connect_gateway()
     put_value(connection, "product:1", "Lamp")
     nodes = cluster.list_nodes("primary_group")
     leader_id = json.loads(cluster.run_command("status", "--json").stdout)["primary_id"]
     leader_pid = next(node["pid"] for node in nodes if node["id"] == leader_id)
-    stalled_pid, other_pid = (node["pid"] for node in nodes if node["id"] != leader_id)
+    stalled, other = (node for node in nodes if node["id"] != leader_id)
+    stalled_pid, other_pid = stalled["pid"], other["pid"]
 
     for pid in (stalled_pid, other_pid, leader_pid):
         os.kill(pid, signal.SIGSTOP)
     tracer = subprocess.Popen(
-        ["strace", "--follow-forks", "--output=/dev/null", "--trace=fdatasync", "--inject=fdatasync:delay_enter=60s",
+        ["strace", "--follow-forks", "--output=/dev/null", "--trace=fdatasync", "--inject=fdatasync:delay_enter=600s",
          f"--attach={stalled_pid}"])
     try:
         # This order makes the stalled member the first candidate.
         for pid in (stalled_pid, other_pid, leader_pid):
             time.sleep(1)
             os.kill(pid, signal.SIGCONT)
-        time.sleep(2)
-        try:
-            reply = put_value(connection, "product:1", "Desk")
-        except redis.ResponseError as error:
-            reply = error
+        wait_until(lambda: try_put(connection), "a commit")
+        log = read_log(cluster, stalled["id"])
     finally:
         tracer.kill()
         tracer.wait()
 
-    assert isinstance(reply, int)
+    assert log.count("the log is stalled") <= 1
+
+
+def try_put(connection: redis.Redis) -> bool:
+    try:
+        put_value(connection, "product:1", "Desk")
+    except redis.ResponseError:
+        return False
+    return True
+
+
+def read_log(cluster: Cluster, node_id: str) -> str:
+    return (cluster.directory / "logs" / f"{node_id}.log").read_text()

@@ -20,12 +20,14 @@ import dev.fencecache.store.raft.RaftMessage.Procedure;
 import dev.fencecache.store.state.LogEntry;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
@@ -204,7 +206,8 @@ class FailoverIT {
 
   /** The process's output can be a file on the stalled disk. */
   @Test
-  void leaderThatStallsBeforeFirstCommitResignsBeforeItLogs() throws IOException {
+  void leaderThatStallsBeforeFirstCommitResignsBeforeItLogsAndIsNotElectedAgain()
+      throws IOException {
     group.assertEveryMemberHas(group.commitValue("key", "value"), "value");
     for (int attemptCount = 1; !tryStallNewLeader(); attemptCount++) {
       assertThat(attemptCount).as("attempts to elect a stalled member").isLessThan(10);
@@ -222,6 +225,7 @@ class FailoverIT {
     var stalledMember = new CompletableFuture<RatisMember>();
     var loggedAsLeader = new CompletableFuture<Boolean>();
     var diskResumed = new CompletableFuture<Boolean>();
+    var resignationCount = new AtomicInteger();
     PrintStream standardError = System.err;
     System.setErr(
         new PrintStream(standardError) {
@@ -229,6 +233,10 @@ class FailoverIT {
           public void println(@Nullable String line) {
             if (line != null && line.contains("the log is stalled") && stalledMember.isDone()) {
               loggedAsLeader.complete(stalledMember.join().getInfo().isLeader());
+              // This makes the stalled member the first candidate.
+              if (resignationCount.incrementAndGet() == 1) {
+                startElection(stalledMember.join(), leaderId);
+              }
             }
             standardError.println(line);
           }
@@ -247,12 +255,21 @@ class FailoverIT {
       if (resigned) {
         assertThat(loggedAsLeader.join()).isFalse();
         group.commitValue("key", "later");
+        assertThat(resignationCount).as("resignations of the stalled member").hasValue(1);
       }
       return resigned;
     } finally {
       diskResumed.complete(true);
       CodeInjectionForTesting.remove(LOG_WORKER_INJECTION_POINT);
       System.setErr(standardError);
+    }
+  }
+
+  private static void startElection(RatisMember member, String leaderId) {
+    try {
+      member.getProtocol().startLeaderElection(member.createElectionRequest(leaderId));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
