@@ -61,21 +61,26 @@ public final class BenchmarkCluster implements AutoCloseable {
   /** With several cache nodes, each key has two copies. */
   public BenchmarkCluster(
       CpuLayout layout, Topology topology, long cacheMemoryBytes, boolean tls, int cacheThreads) {
+    this(
+        layout,
+        topology,
+        ClusterConfig.builder()
+            .copyCount(Math.min(2, topology.cacheCount()))
+            .primaryReadsPerS(100_000_000)
+            .storeHeap(new ByteSize(Math.max(4L << 30, 2 * cacheMemoryBytes)))
+            .cacheMemory(new ByteSize(cacheMemoryBytes))
+            .cacheThreads(cacheThreads)
+            // The peers of a comparison have no authentication either.
+            .authentication(tls)
+            .tls(tls));
+  }
+
+  /** Starts a cluster with exactly the settings of {@code config}. */
+  public BenchmarkCluster(CpuLayout layout, Topology topology, ClusterConfig.Builder config) {
     this.layout = layout;
     cluster =
         LocalCluster.create(
-            FileOperations.createTemporaryDirectory(),
-            topology,
-            ClusterConfig.builder()
-                .copyCount(Math.min(2, topology.cacheCount()))
-                .primaryReadsPerS(100_000_000)
-                .storeHeap(new ByteSize(Math.max(4L << 30, 2 * cacheMemoryBytes)))
-                .cacheMemory(new ByteSize(cacheMemoryBytes))
-                .cacheThreads(cacheThreads)
-                // The peers of a comparison have no authentication either.
-                .authentication(tls)
-                .tls(tls),
-            Lifetime.OWNED);
+            FileOperations.createTemporaryDirectory(), topology, config, Lifetime.OWNED);
     // An interrupted benchmark would otherwise leave gigabytes of log behind.
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     try {

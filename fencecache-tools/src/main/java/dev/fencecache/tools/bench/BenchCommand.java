@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
       BenchPeersCommand.class,
       BenchOperationsCommand.class,
       BenchCoresCommand.class,
+      BenchNodeOverloadCommand.class,
       BenchConnectionsCommand.class,
       BenchSparseReadsCommand.class,
       BenchRestartCommand.class,
