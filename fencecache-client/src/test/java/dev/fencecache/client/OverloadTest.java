@@ -1,7 +1,7 @@
 package dev.fencecache.client;
 
+import static dev.fencecache.client.FakeNodeQueue.limitRate;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.core.cluster.Role;
@@ -28,8 +28,7 @@ class OverloadTest {
 
   @Test
   void servesMostOfTheNodesCapacityOnTimeAndRefusesTheRestAtOnce() {
-    FenceCacheClient client =
-        cluster.startClient(FenceCacheClient.builder().nearCacheBytes(0).maxPendingReadCount(50));
+    FenceCacheClient client = cluster.startClient();
     sendReads(client, 2, 1000);
     int capacityPerMillisecond = 2 * cluster.listNodes(Role.CACHE).size();
     cluster.listNodes(Role.CACHE).forEach(node -> limitRate(node, Duration.ofNanos(500_000)));
@@ -56,9 +55,8 @@ class OverloadTest {
     assertThat(cluster.awaitFailure(second)).hasMessageContaining("max_pending_read_count=2");
   }
 
-  /** An expected failure. See "Overload" in docs/known-issues.md. */
   @Test
-  void answersMostOfTheNodesCapacityWithTheDefaultMaxPendingReadCount() {
+  void answersMostOfTheNodesCapacityWhileTheDatabaseRefusesReads() {
     FenceCacheClient client = cluster.startClient();
     sendReads(client, 2, 1000);
     int capacityPerMillisecond = 2 * cluster.listNodes(Role.CACHE).size();
@@ -69,9 +67,7 @@ class OverloadTest {
 
     sendReads(client, capacityPerMillisecond * 3 / 2, 2000);
 
-    assertThatThrownBy(
-            () -> assertThat(answerCount).isGreaterThan(2000 * capacityPerMillisecond * 7 / 10))
-        .isInstanceOf(AssertionError.class);
+    assertThat(answerCount).isGreaterThan(2000 * capacityPerMillisecond * 7 / 10);
   }
 
   @Test
@@ -155,18 +151,6 @@ class OverloadTest {
     cluster
         .listNodes(Role.REPLICA, Role.PRIMARY_GROUP)
         .forEach(origin -> origin.refuseRequests(OriginMessage.ReadRequest.class, overload));
-  }
-
-  /** Makes {@code node} answer in order, one message per {@code serviceTime}. */
-  private static void limitRate(FakeNode node, Duration serviceTime) {
-    long[] idleAtNanos = {node.process.getClock().readNanos()};
-    node.replyFilter =
-        reply -> {
-          long nowNanos = node.process.getClock().readNanos();
-          idleAtNanos[0] = Math.max(idleAtNanos[0], nowNanos) + serviceTime.toNanos();
-          node.replyDelay = Duration.ofNanos(idleAtNanos[0] - nowNanos);
-          return reply;
-        };
   }
 
   /** Resets the counts of prompt outcomes, and then reads the keys in turn. */

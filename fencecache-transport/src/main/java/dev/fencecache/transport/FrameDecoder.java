@@ -2,6 +2,7 @@ package dev.fencecache.transport;
 
 import dev.fencecache.core.codec.MalformedMessageException;
 import dev.fencecache.core.codec.MessageCodec;
+import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.runtime.Permission;
 import io.netty.buffer.ByteBuf;
@@ -42,6 +43,10 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
 
   int getUndecodedBytes() {
     return bytes.readableBytes();
+  }
+
+  boolean hasInput() {
+    return !batch.isEmpty() || bytes.isReadable();
   }
 
   /** Dispatches the messages that have arrived. */
@@ -138,6 +143,9 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     int endIndex = bytes.writerIndex();
     Message message = codec.decodeMessage(bytes.writerIndex(frameEndIndex));
     bytes.setIndex(frameEndIndex, endIndex);
+    if (message instanceof CacheMessage.Get get && get.acceptsBacklog()) {
+      connection.enableBacklogReports();
+    }
     return message;
   }
 }

@@ -5,6 +5,7 @@ import dev.fencecache.core.codec.ReadCodec;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.BorrowedHit;
+import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
@@ -43,6 +44,7 @@ final class NettyConnection implements Connection {
   private final Runnable flushTask = this::completeIteration;
   private @Nullable CompletableFuture<Channel> attempt;
   private @Nullable Channel channel;
+  private BacklogMonitor.@Nullable Source backlogSource;
   private volatile String peerId;
   private @Nullable String closeReason;
   private boolean closed;
@@ -120,7 +122,7 @@ final class NettyConnection implements Connection {
   @Override
   public void setMaxTurnBytes(int byteCount) {
     if (channel != null) {
-      channel.config().<ReadSizer>getRecvByteBufAllocator().setMaxTurnBytes(byteCount);
+      getReadSizer().setMaxTurnBytes(byteCount);
     }
   }
 
@@ -234,8 +236,19 @@ final class NettyConnection implements Connection {
     return closed || (accepted && backpressured);
   }
 
+  void enableBacklogReports() {
+    if (backlogSource == null && accepted) {
+      backlogSource = runtime.backlogMonitor.new Source(runtime.readNanos());
+    }
+  }
+
   void startTurn() {
     turnHitBytes = 0;
+    CacheMessage.Backlog backlog =
+        backlogSource == null ? null : backlogSource.startTurn(runtime.readNanos());
+    if (backlog != null) {
+      send(backlog);
+    }
   }
 
   void serveReads(Queue<Message> messages) {
@@ -264,6 +277,9 @@ final class NettyConnection implements Connection {
       flush();
     }
     if (!closed) {
+      if (backlogSource != null) {
+        backlogSource.endTurn(runtime.readNanos(), isAwaitingTurn());
+      }
       // A stalled connection holds complete frames, and is not read anyway.
       runtime.connections.recordUndecodedBytes(
           this, isFromClient() && !isStalled() ? decoder.getUndecodedBytes() : 0);
@@ -316,6 +332,16 @@ final class NettyConnection implements Connection {
     closeReason = detail;
     runtime.errors.reportDroppedConnection(reason, peerId, detail);
     close();
+  }
+
+  /** A peer that does not read its replies delays only its own requests. */
+  private boolean isAwaitingTurn() {
+    return getChannel().isWritable()
+        && ((backpressured && decoder.hasInput()) || getReadSizer().isLastReadFull());
+  }
+
+  private ReadSizer getReadSizer() {
+    return getChannel().config().getRecvByteBufAllocator();
   }
 
   /** A commit that the kernel retransmits after a close could overwrite a later commit. */

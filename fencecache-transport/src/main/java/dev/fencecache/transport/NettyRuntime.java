@@ -54,6 +54,7 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
   final int loopIndex;
   final ConnectionSet connections;
   final ReusingAllocator allocator = new ReusingAllocator();
+  final BacklogMonitor backlogMonitor = new BacklogMonitor(this::executeAfterIteration);
   private final MeasuredEventLoop eventLoop;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   // One handshake at a time, on a thread that exists only meanwhile.

@@ -13,6 +13,12 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int MAX_READ_BYTES = 64 * 1024;
 
   private int maxReadBytes = MAX_READ_BYTES;
+  private boolean lastReadFull;
+
+  /** Returns whether the latest read filled its buffer, so the socket probably has more. */
+  boolean isLastReadFull() {
+    return lastReadFull;
+  }
 
   void setMaxTurnBytes(int byteCount) {
     maxMessagesPerRead(READS_PER_TURN);
@@ -22,6 +28,12 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
   @Override
   public ExtendedHandle newHandle() {
     return new MaxMessageHandle() {
+      @Override
+      public void lastBytesRead(int byteCount) {
+        lastReadFull = byteCount == attemptedBytesRead();
+        super.lastBytesRead(byteCount);
+      }
+
       @Override
       public int guess() {
         return Math.min(maxReadBytes, Math.max(MIN_READ_BYTES, GROWTH_FACTOR * lastBytesRead()));

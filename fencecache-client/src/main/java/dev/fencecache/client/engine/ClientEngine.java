@@ -95,15 +95,6 @@ public final class ClientEngine {
     prober = new Prober(context, settings.probeInterval());
     prober.setLocation(settings.location());
     rule = new FreshnessRule(clock, prober);
-    router = new Router(context, deadlines, settings.minHedgeDelay(), settings.location());
-    cacheUpdater = new CacheUpdater(clock, router);
-    membershipWatcher = new MembershipWatcher(context, seeds, this::updateMembership);
-    nearCache =
-        new NearCache(clock, context.getMetrics(), router::isUncached, settings.nearCache());
-    nearCacheFeed =
-        new NearCacheFeed(context, prober, router, nearCache, counters, settings.nearCache());
-    commitTasks = new BackgroundQueue(context);
-    commitOrder = new CommitOrder(context);
     // Each expiry of a hedge delay would otherwise sort all timeouts too.
     var timeouts = new DeadlineQueue(context);
     readScheduler =
@@ -114,6 +105,17 @@ public final class ClientEngine {
             settings.timeout(),
             "max_pending_read_count",
             settings.maxPendingReadCount());
+    router =
+        new Router(
+            context, deadlines, settings.minHedgeDelay(), settings.location(), readScheduler);
+    cacheUpdater = new CacheUpdater(clock, router);
+    membershipWatcher = new MembershipWatcher(context, seeds, this::updateMembership);
+    nearCache =
+        new NearCache(clock, context.getMetrics(), router::isUncached, settings.nearCache());
+    nearCacheFeed =
+        new NearCacheFeed(context, prober, router, nearCache, counters, settings.nearCache());
+    commitTasks = new BackgroundQueue(context);
+    commitOrder = new CommitOrder(context);
     commitScheduler =
         new OperationScheduler(
             context,

@@ -109,6 +109,11 @@ final class CacheMessageCodec {
             new CacheMessage.KeyFilterReply(
                 in.readLong(),
                 new KeyFilter(in.readInt(), in.readInt(), in.readLongs(KeyFilter.MAX_KEY_COUNT))));
+    codec.registerType(
+        124,
+        CacheMessage.Backlog.class,
+        (out, message) -> out.writeLong(message.delayNanos()).writeLong(message.durationNanos()),
+        in -> new CacheMessage.Backlog(in.readLong(), in.readLong()));
     registerRefillTypes(codec);
   }
 

@@ -60,7 +60,8 @@ public final class ReadCodec {
         .writeLong(get.floor())
         .writeInt(get.maxValueBytes())
         .writeBoolean(get.hitOnly())
-        .writeBoolean(get.awaitsStream());
+        .writeBoolean(get.awaitsStream())
+        .writeBoolean(get.acceptsBacklog());
   }
 
   static CacheMessage.Get readGet(WireReader in) {
@@ -71,6 +72,7 @@ public final class ReadCodec {
         in.readLong(),
         in.readInt(),
         in.readBoolean(),
-        in.readBoolean());
+        in.readBoolean(),
+        in.readAppended(WireReader::readBoolean, false));
   }
 }

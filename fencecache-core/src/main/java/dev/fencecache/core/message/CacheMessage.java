@@ -46,6 +46,7 @@ public sealed interface CacheMessage extends Message {
    * @param hitOnly whether a miss fails at once, without taking or awaiting a lease
    * @param awaitsStream whether an entry that its stream has not yet proven through {@code floor}
    *     gets a {@link StreamWait}
+   * @param acceptsBacklog whether the node may send {@link Backlog} on this connection from now on
    */
   record Get(
       long callId,
@@ -54,8 +55,29 @@ public sealed interface CacheMessage extends Message {
       long floor,
       int maxValueBytes,
       boolean hitOnly,
-      boolean awaitsStream)
+      boolean awaitsStream,
+      boolean acceptsBacklog)
       implements SlotRequest, ReaderMessage {
+    /** Creates the request of a sender that expects only replies. */
+    public Get(
+        long callId,
+        Key key,
+        long historyId,
+        long floor,
+        int maxValueBytes,
+        boolean hitOnly,
+        boolean awaitsStream) {
+      this(
+          callId,
+          key,
+          historyId,
+          floor,
+          maxValueBytes,
+          hitOnly,
+          awaitsStream,
+          /* acceptsBacklog= */ false);
+    }
+
     /** Creates a request that accepts a lease, or a value of any length. */
     public Get(long callId, Key key, long historyId, long floor) {
       this(callId, key, historyId, floor, Limits.MAX_VALUE_BYTES, /* hitOnly= */ false);
@@ -150,6 +172,21 @@ public sealed interface CacheMessage extends Message {
    */
   record StreamWait(long callId) implements CacheMessage {
     public static final long MAX_NANOS = Duration.ofMillis(150).toNanos();
+  }
+
+  /**
+   * Reports that reads wait for the node's event loop, so the receiver should send fewer. One-way.
+   *
+   * @param delayNanos about how long the current reads have waited, at least {@link
+   *     #MIN_DELAY_NANOS}
+   * @param durationNanos for how long the event loop has had such a queue without a break
+   */
+  record Backlog(long delayNanos, long durationNanos) implements CacheMessage {
+    public static final long MIN_DELAY_NANOS = Duration.ofMillis(4).toNanos();
+
+    public Backlog {
+      Limits.checkRange("delay_nanos", delayNanos, MIN_DELAY_NANOS, Long.MAX_VALUE);
+    }
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.fencecache.client.engine.operation;
 import dev.fencecache.client.engine.freshness.Prober;
 import dev.fencecache.client.engine.loop.DeadlineQueue;
 import dev.fencecache.client.engine.routing.Peer;
+import dev.fencecache.client.engine.routing.PendingReads;
 import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.flow.OpenLoopDetector;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * independent calls arrive, it polls for them instead of being woken for each. Confined to the
  * event loop, except {@link #queue}.
  */
-public final class OperationScheduler {
+public final class OperationScheduler implements PendingReads {
   private static final int CHUNK_SIZE = 256;
   private static final long SLOW_START_NANOS = Duration.ofMillis(10).toNanos();
   private static final int MIN_CALLS_PER_POLL = 4;
@@ -50,6 +51,7 @@ public final class OperationScheduler {
   // The first read of each key. Null unless a chunk of several operations is being started.
   private @Nullable Map<Key, Operation> chunkReads;
   private int unfinishedCount;
+  private int heldCount;
   private boolean chunkScheduled;
   private boolean hasFinishedSinceChunk;
   private @Nullable OpenLoopDetector detector;
@@ -102,6 +104,16 @@ public final class OperationScheduler {
 
   public int getUnfinishedCount() {
     return unfinishedCount;
+  }
+
+  @Override
+  public void addHeldCount(int change) {
+    heldCount += change;
+  }
+
+  @Override
+  public long countUnansweredReads() {
+    return unfinishedCount + queue.getRefusalCount();
   }
 
   /**
@@ -200,7 +212,7 @@ public final class OperationScheduler {
    */
   private boolean hasUnreadReplies(long nowNanos) {
     return hasFinishedSinceChunk
-        && unfinishedCount - backlog.size() >= CHUNK_SIZE
+        && unfinishedCount - backlog.size() - heldCount >= CHUNK_SIZE
         && !backlog.isEmpty()
         && nowNanos - backlog.element().startedAtNanos > SLOW_START_NANOS;
   }

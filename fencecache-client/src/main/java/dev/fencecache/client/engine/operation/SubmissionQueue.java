@@ -122,6 +122,10 @@ public final class SubmissionQueue {
     return count;
   }
 
+  long getRefusalCount() {
+    return refusalCounter.getCount();
+  }
+
   synchronized int getOperationCount() {
     return operations.size();
   }

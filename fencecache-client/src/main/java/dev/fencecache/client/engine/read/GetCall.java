@@ -1,8 +1,8 @@
 package dev.fencecache.client.engine.read;
 
-import dev.fencecache.client.engine.routing.Call;
 import dev.fencecache.client.engine.routing.LargeValueLink;
 import dev.fencecache.client.engine.routing.Peer;
+import dev.fencecache.client.engine.routing.ReadCall;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
@@ -15,7 +15,7 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /** One request of a {@link ReadOperation} to a cache node, directly or through a forwarder. */
-final class GetCall extends Call {
+final class GetCall extends ReadCall {
   /** A hedge doubles a large value's traffic, so a node that answers pings gets this long. */
   private static final long MAX_TRANSFER_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -64,7 +64,8 @@ final class GetCall extends Call {
             position,
             maxValueBytes,
             hitOnly,
-            isAwaitingStream());
+            isAwaitingStream(),
+            /* acceptsBacklog= */ true);
     return read.skippedCopy == null || target.isLocal() || get.awaitsStream() || hitOnly
         ? get
         : new CacheMessage.SignedGet(get);
@@ -144,6 +145,21 @@ final class GetCall extends Call {
     read.handleGetFailure(error, /* forwarded= */ !peer.equals(target));
   }
 
+  @Override
+  protected boolean isReplyUsable(long replyAtNanos) {
+    return !read.isFinished() && replyAtNanos - read.getDeadlineNanos() < 0;
+  }
+
+  @Override
+  protected void onSkip() {
+    read.handleSkippedGet(peer);
+  }
+
+  @Override
+  protected void onRefusal() {
+    read.handleRefusedGet(peer);
+  }
+
   private void recordOutcome(boolean failed) {
     if (!peer.equals(target)) {
       reader.router.getBatcher().recordForwardedRead(failed);
@@ -158,7 +174,7 @@ final class GetCall extends Call {
       peer.checkHealth();
       return read.isFinished();
     }
-    if (!read.isFinished() && !read.tryAcquireHedge(peer, sentAtNanos, hedgeRefused)) {
+    if (!read.isFinished() && !read.tryAcquireHedge(this, hedgeRefused)) {
       hedgeRefused = true;
       return false;
     }

@@ -38,6 +38,8 @@ final class ReadOperation extends RoutedOperation {
   /** How long the refusal of one attempt waits for another attempt to succeed. */
   private static final long REFUSAL_DELAY_NANOS = Duration.ofMillis(40).toNanos();
 
+  private static final Duration NODE_RETRY_AFTER = Duration.ofMillis(50);
+
   private static final RequestError UNUSED_LEASE_ERROR =
       RequestError.of(ErrorCode.UNAVAILABLE, "the read no longer needs the lease");
 
@@ -237,7 +239,7 @@ final class ReadOperation extends RoutedOperation {
                   priority),
               target);
     } else {
-      target.sendCall(new GetCall(reader, this, target, target, floor, priority));
+      target.sendRead(new GetCall(reader, this, target, target, floor, priority));
     }
   }
 
@@ -506,6 +508,24 @@ final class ReadOperation extends RoutedOperation {
       handleRefusal(exception);
     } else {
       resume();
+    }
+  }
+
+  /** The read has ended, or will time out before {@code cacheNode} could reply. */
+  void handleSkippedGet(Peer cacheNode) {
+    pendingAttemptCount--;
+    if (!tryFallBackOnNearCache()) {
+      resumeAfter(Long.MAX_VALUE, "node=" + cacheNode.member.id() + " has a backlog of reads");
+    }
+  }
+
+  /** No origin is asked, since the database has far less capacity than the cache nodes. */
+  void handleRefusedGet(Peer cacheNode) {
+    pendingAttemptCount--;
+    if (!tryFallBackOnNearCache() && pendingAttemptCount == 0 && !directReadPending) {
+      fail(
+          new OverloadedException(
+              "the cache node=" + cacheNode.member.id() + " is overloaded", NODE_RETRY_AFTER));
     }
   }
 

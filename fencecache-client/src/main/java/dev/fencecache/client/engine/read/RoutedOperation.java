@@ -4,6 +4,7 @@ import dev.fencecache.client.engine.freshness.ProbeWindow;
 import dev.fencecache.client.engine.freshness.SessionState;
 import dev.fencecache.client.engine.operation.Operation;
 import dev.fencecache.client.engine.operation.OperationScheduler;
+import dev.fencecache.client.engine.routing.Call;
 import dev.fencecache.client.engine.routing.Peer;
 import dev.fencecache.client.engine.routing.Router;
 import dev.fencecache.core.data.Key;
@@ -72,13 +73,19 @@ abstract class RoutedOperation extends Operation {
   }
 
   /**
-   * Returns whether an overdue call to {@code peer} may be followed by another attempt.
+   * Returns whether the overdue {@code call} may be followed by another attempt.
    *
    * @param repeated whether this was refused before for the call
    */
-  final boolean tryAcquireHedge(Peer peer, long sentAtNanos, boolean repeated) {
+  final boolean tryAcquireHedge(Call call, boolean repeated) {
+    Peer peer = call.peer;
+    // Repeating a request that waits in a node's queue would only move the overload elsewhere.
+    if (peer.isQueued(call) && peer.isAvailable() && !hasUntriedCopy()) {
+      peer.checkHealth();
+      return false;
+    }
     if (!peer.isAvailable()
-        || clock.readNanos() - sentAtNanos
+        || clock.readNanos() - call.sentAtNanos
             > (peer.isResponsive() ? LOST_CALL_NANOS : MAX_CACHE_TIER_NANOS)) {
       return true;
     }

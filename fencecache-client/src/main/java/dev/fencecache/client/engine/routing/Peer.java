@@ -42,6 +42,7 @@ public final class Peer implements ConnectionHandler {
   private static final double WARM_UP_COST = 1.5;
   private static final double COPYING_COST = 8;
   private static final double SUSPICION_COST = 3;
+  private static final double FULL_WINDOW_COST = 6;
 
   /**
    * Another zone's copy often lacks the row, so a read that leaves a busy node adds work. With this
@@ -61,6 +62,7 @@ public final class Peer implements ConnectionHandler {
   private final PeerHealth health;
   private final WarmUp warmUp;
   private final DeferredMessages deferredMessages;
+  private final ReadWindow window;
   private final CallTable<Call> calls = new CallTable<>();
 
   private boolean local;
@@ -79,6 +81,7 @@ public final class Peer implements ConnectionHandler {
       HedgeDelay hedgeDelay,
       LatencyBaseline baseline,
       Reconnector reconnector,
+      PendingReads pendingReads,
       Member member) {
     this.reconnector = reconnector;
     this.member = member;
@@ -90,6 +93,7 @@ public final class Peer implements ConnectionHandler {
     this.repliedAtNanos = clock.readNanos();
     this.backoffEndNanos = repliedAtNanos;
     this.health = new PeerHealth(context, this, hedgeDelay, baseline);
+    this.window = new ReadWindow(this, deadlines, context.getMetrics(), pendingReads);
     this.warmUp = new WarmUp(clock);
     this.link = new PeerLink(context, member, this);
     this.largeLink = new LargeValueLink(context, this, link);
@@ -120,6 +124,20 @@ public final class Peer implements ConnectionHandler {
     return isConnected() && health.isResponsive();
   }
 
+  /** Returns whether the peer has recently reported more reads than it can serve at once. */
+  boolean isBacklogged() {
+    return window.isActive();
+  }
+
+  /** Returns whether {@code call} probably waits in the backlog of this peer. */
+  public boolean isQueued(Call call) {
+    return window.isActive() && window.isUnread(call.callId);
+  }
+
+  boolean isWindowFull() {
+    return window.isFull();
+  }
+
   /** Returns whether the peer started so recently that some writers may not have reconnected. */
   public boolean mayLackDeletes() {
     return warmUp.mayLackDeletes();
@@ -140,8 +158,10 @@ public final class Peer implements ConnectionHandler {
       return Double.POSITIVE_INFINITY;
     }
     double queueCost =
-        health.computeRelativeLatency()
-            * Math.min(MAX_LOAD_FACTOR, 1 + LOAD_FACTOR_PER_CALL * calls.getCallCount());
+        window.isFull()
+            ? FULL_WINDOW_COST + LOAD_FACTOR_PER_CALL * window.countExcessCalls()
+            : health.computeRelativeLatency()
+                * Math.min(MAX_LOAD_FACTOR, 1 + LOAD_FACTOR_PER_CALL * calls.getCallCount());
     return Math.max(1, queueCost - (zoneCopy && !health.isOutlier() ? ZONE_COPY_DISCOUNT : 0))
         + (warmUp.isWarmFor(key) ? 0 : warmUp.isCopying() ? COPYING_COST : WARM_UP_COST)
         + (health.isSuspected() ? SUSPICION_COST : 0);
@@ -204,6 +224,16 @@ public final class Peer implements ConnectionHandler {
   void sendCall(Call call, long overdueNanos) {
     registerCall(call, overdueNanos);
     sendMessage(call.createRequest());
+  }
+
+  /** Sends {@code call} once the peer's {@link ReadWindow} has capacity. */
+  public void sendRead(ReadCall call) {
+    sendRead(call, hedgeDelay.getDelayNanos());
+  }
+
+  void sendRead(ReadCall call, long overdueNanos) {
+    call.overdueNanos = overdueNanos;
+    window.submitCall(call);
   }
 
   /** Sends {@code call} ahead of the next urgent message, or after {@code maxDelayNanos}. */
@@ -273,7 +303,7 @@ public final class Peer implements ConnectionHandler {
     deferredMessages.sendMessages();
     link.close();
     largeLink.close();
-    abandonCalls(call -> true, "is no longer used");
+    abandonAllCalls("is no longer used");
   }
 
   void handleDeadline(Call call) {
@@ -342,8 +372,11 @@ public final class Peer implements ConnectionHandler {
       warmUp.recordStatus(status);
     } else if (message instanceof ControlMessage.Pong pong) {
       peerClock.recordSample(pong.clockNanos());
+    } else if (message instanceof CacheMessage.Backlog backlog) {
+      window.recordBacklog(backlog);
     }
     handleReply(message, repliedAtNanos);
+    window.recordReply(message.callId());
   }
 
   void handleReply(Message message, long nowNanos) {
@@ -391,11 +424,12 @@ public final class Peer implements ConnectionHandler {
     reconnector.recordClose(link);
     largeLink.close();
     String reason = connection.getCloseReason();
-    abandonCalls(call -> true, "is disconnected" + (reason == null ? "" : ": " + reason));
+    abandonAllCalls("is disconnected" + (reason == null ? "" : ": " + reason));
   }
 
   private void registerCall(Call call, long overdueNanos) {
     call.callId = calls.addCall(call);
+    window.recordRequest(call.callId);
     call.sentAtNanos = clock.readNanos();
     sendNanos += computeSendNanos(call);
     deadlines.schedule(call, call.sentAtNanos + overdueNanos);
@@ -409,6 +443,11 @@ public final class Peer implements ConnectionHandler {
   private static long computeSendNanos(Call call) {
     int byteCount = call.getRequestBytes();
     return byteCount > MAX_SMALL_REQUEST_BYTES ? byteCount * SEND_NANOS_PER_BYTE : 0;
+  }
+
+  private void abandonAllCalls(String cause) {
+    window.reset("node=" + member.id() + " " + cause);
+    abandonCalls(call -> true, cause);
   }
 
   /** Ends the calls that meet {@code condition} with {@link Call#onLoss}. */

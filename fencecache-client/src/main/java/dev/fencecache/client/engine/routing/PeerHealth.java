@@ -21,6 +21,9 @@ final class PeerHealth {
   /** Collection pauses and scheduling delays are shorter than this. */
   private static final long MIN_PING_TIMEOUT_NANOS = Duration.ofMillis(30).toNanos();
 
+  /** A node with a backlog is short of CPU, and its reads would overload whatever replaced it. */
+  private static final long BACKLOGGED_PING_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
+
   private static final long MAX_USEFUL_LATENCY_NANOS = Duration.ofMillis(600).toNanos();
 
   /** The base latency rises by this fraction of elapsed time, to follow a change of route. */
@@ -86,8 +89,10 @@ final class PeerHealth {
     return state != State.AVAILABLE;
   }
 
+  /** A backlogged peer's latency is that of requests which were sent before its window applied. */
   boolean isAvailable() {
-    return state != State.UNAVAILABLE && latencyNanos <= MAX_USEFUL_LATENCY_NANOS;
+    return state != State.UNAVAILABLE
+        && (latencyNanos <= MAX_USEFUL_LATENCY_NANOS || peer.isBacklogged());
   }
 
   boolean isResponsive() {
@@ -185,7 +190,9 @@ final class PeerHealth {
   private void sendPing() {
     peer.sendCall(
         new PingCall(/* timed= */ true),
-        Math.max(MIN_PING_TIMEOUT_NANOS, 2 * Math.max(latencyNanos, hedgeDelay.getDelayNanos())));
+        Math.max(
+            peer.isBacklogged() ? BACKLOGGED_PING_TIMEOUT_NANOS : MIN_PING_TIMEOUT_NANOS,
+            2 * Math.max(latencyNanos, hedgeDelay.getDelayNanos())));
   }
 
   private final class PingCall extends Call {

@@ -49,7 +49,7 @@ public final class ReadBatcher extends DeadlineQueue.Entry {
   private final DeadlineQueue deadlines;
   private final int rowSeed;
   private final Counter batchedCounter;
-  private final ArrayDeque<Call> calls = new ArrayDeque<>();
+  private final ArrayDeque<ReadCall> calls = new ArrayDeque<>();
   private Peer[] nodes = {};
   // The nodes that get this client's reads while all are healthy: those of its zone, if it has any.
   private Peer[] gridNodes = {};
@@ -91,7 +91,9 @@ public final class ReadBatcher extends DeadlineQueue.Entry {
   /** Returns the node to which a read for {@code target} is sent. */
   public Peer selectFirstHop(Peer target) {
     Integer index =
-        forwarding && readCount % READS_PER_DIRECT_READ != 0 ? gridIndexes.get(target) : null;
+        forwarding && readCount % READS_PER_DIRECT_READ != 0 && !target.isWindowFull()
+            ? gridIndexes.get(target)
+            : null;
     if (index == null) {
       return target;
     }
@@ -110,7 +112,7 @@ public final class ReadBatcher extends DeadlineQueue.Entry {
   }
 
   /** Sends the first attempt of a read for {@code target}: at once, unless nodes are congested. */
-  public void sendRead(Call call, Peer target) {
+  public void sendRead(ReadCall call, Peer target) {
     readCount++;
     long nowNanos = deadlines.clock.readNanos();
     if (nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
@@ -118,7 +120,7 @@ public final class ReadBatcher extends DeadlineQueue.Entry {
     }
     call.measured = call.peer.equals(target);
     if (delayNanos == 0) {
-      call.peer.sendCall(call);
+      call.peer.sendRead(call);
       return;
     }
     batchedCounter.increment();
@@ -130,15 +132,15 @@ public final class ReadBatcher extends DeadlineQueue.Entry {
 
   @Override
   protected void onDeadline() {
-    List<Call> batch = List.copyOf(calls);
+    List<ReadCall> batch = List.copyOf(calls);
     calls.clear();
-    for (Call call : batch) {
+    for (ReadCall call : batch) {
       if (!call.peer.isConnected()) {
         call.onLoss("node=" + call.peer.member.id() + " is disconnected");
       } else if (call.measured) {
-        call.peer.sendCall(call);
+        call.peer.sendRead(call);
       } else {
-        call.peer.sendCall(call, 2 * (delayNanos + call.peer.getHedgeDelayNanos()));
+        call.peer.sendRead(call, 2 * (delayNanos + call.peer.getHedgeDelayNanos()));
       }
     }
   }

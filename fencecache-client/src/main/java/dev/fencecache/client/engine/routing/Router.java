@@ -51,6 +51,7 @@ public final class Router {
   private final HedgeBudget hedgeBudget;
   private final ReadBatcher batcher;
   private final ZoneFilters zoneFilters;
+  private final PendingReads pendingReads;
   private final Map<Member, Peer> peers = new LinkedHashMap<>();
   private final Location configuredLocation;
   private Location location;
@@ -71,7 +72,9 @@ public final class Router {
       NodeContext context,
       DeadlineQueue deadlines,
       Duration minHedgeDelay,
-      Location configuredLocation) {
+      Location configuredLocation,
+      PendingReads pendingReads) {
+    this.pendingReads = pendingReads;
     this.configuredLocation = configuredLocation;
     this.location = configuredLocation;
     this.context = context;
@@ -292,7 +295,11 @@ public final class Router {
     double bestCost = Double.POSITIVE_INFINITY;
     // No peer costs less than 1, so a healthy owner ends the search.
     for (int rank = 0; rank < nodes.length && computeRankCost(rank) + 1 < bestCost; rank++) {
-      if ((excludedRanks & (1 << rank)) == 0) {
+      // A node without values would spend its scarce capacity on a lease and a fill.
+      if ((excludedRanks & (1 << rank)) == 0
+          && !(rank >= placement.getCopyCount()
+              && nodes[rank].isBacklogged()
+              && bestRank != NO_RANK)) {
         double cost =
             computeRankCost(rank)
                 + nodes[rank].computeCost(
@@ -312,13 +319,14 @@ public final class Router {
   }
 
   /**
-   * Returns the rank of a responsive node that keeps the slot's values and has all deletes, or
-   * {@link #NO_RANK}.
+   * Returns the rank of a responsive node that keeps the slot's values, has all deletes and has no
+   * backlog, or {@link #NO_RANK}.
    */
   public int findResponsiveCopy(Peer[] nodes, int excludedRanks) {
     for (int rank = 0; rank < placement.getCopyCount(); rank++) {
       if ((excludedRanks & (1 << rank)) == 0
           && nodes[rank].isResponsive()
+          && !nodes[rank].isBacklogged()
           && !nodes[rank].mayLackDeletes()) {
         return rank;
       }
@@ -430,6 +438,7 @@ public final class Router {
             new HedgeDelay(SLOW_PRIMARY_LATENCY),
             new LatencyBaseline(context.getClock(), SLOW_PRIMARY_LATENCY),
             reconnector,
+            pendingReads,
             member));
   }
 
@@ -447,7 +456,9 @@ public final class Router {
     LatencyBaseline baseline = member.role() == Role.CACHE ? cacheBaseline : replicaBaseline;
     Peer peer =
         peers.computeIfAbsent(
-            member, key -> new Peer(context, deadlines, hedgeDelay, baseline, reconnector, key));
+            member,
+            key ->
+                new Peer(context, deadlines, hedgeDelay, baseline, reconnector, pendingReads, key));
     peer.setLocal(location.containsMember(member));
     return peer;
   }
