@@ -55,13 +55,11 @@ class RefreshTest {
     for (int index = 0; index < 40; index++) {
       writeRow("v" + index);
     }
-    long refreshCount = scenario.getCount("cache refreshes_total outcome read");
     writeRow("last");
 
     assertThat(scenario.getCount("cache refreshes_total outcome read"))
         .as("refreshes without a reader")
-        .isPositive()
-        .isEqualTo(refreshCount);
+        .isEqualTo(4);
     assertThat(scenario.readValue(scenario.reader)).isEqualTo("last");
   }
 
