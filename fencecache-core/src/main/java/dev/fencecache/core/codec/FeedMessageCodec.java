@@ -33,7 +33,8 @@ final class FeedMessageCodec {
                 .writeInt(message.maxClientCount())
                 .writeObject(message.demand(), FeedMessageCodec::writeDemand)
                 .writeList(message.samples(), FeedMessageCodec::writeSamples)
-                .writeList(message.vacancies(), FeedMessageCodec::writeVacancy),
+                .writeList(message.vacancies(), FeedMessageCodec::writeVacancy)
+                .writeInt(message.depth()),
         in ->
             new Subscribe(
                 in.readLong(),
@@ -42,7 +43,8 @@ final class FeedMessageCodec {
                 in.readInt(),
                 readDemand(in),
                 in.readList(FeedMessage.MAX_SAMPLE_LIST_COUNT, FeedMessageCodec::readSamples),
-                in.readList(Key.SLOT_COUNT, FeedMessageCodec::readVacancy)));
+                in.readList(Key.SLOT_COUNT, FeedMessageCodec::readVacancy),
+                in.readAppended(WireReader::readInt, Subscribe.NO_DEPTH)));
     codec.registerType(
         117,
         Frame.class,

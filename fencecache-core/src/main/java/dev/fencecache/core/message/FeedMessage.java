@@ -38,6 +38,7 @@ public sealed interface FeedMessage extends Message {
    * @param maxClientCount 0 from a cache node, which is never refused
    * @param samples the reads of the sender or of its subscribers since its previous request
    * @param vacancies from a collector, those among the receiver's slots
+   * @param depth the sender's depth in the tree if it forwards the frames, or {@link #NO_DEPTH}
    */
   record Subscribe(
       long historyId,
@@ -46,8 +47,24 @@ public sealed interface FeedMessage extends Message {
       int maxClientCount,
       Demand demand,
       List<ReadSamples> samples,
-      List<Vacancy> vacancies)
+      List<Vacancy> vacancies,
+      int depth)
       implements FeedMessage, ReaderMessage {
+    /** It exceeds every node's depth. */
+    public static final int NO_DEPTH = Integer.MAX_VALUE;
+
+    /** Creates the request of a client or a collector. */
+    public Subscribe(
+        long historyId,
+        Scope scope,
+        int replayTickCount,
+        int maxClientCount,
+        Demand demand,
+        List<ReadSamples> samples,
+        List<Vacancy> vacancies) {
+      this(historyId, scope, replayTickCount, maxClientCount, demand, samples, vacancies, NO_DEPTH);
+    }
+
     public Subscribe {
       Limits.checkRange("replay_tick_count", replayTickCount, 0, RETAINED_TICK_COUNT);
       Limits.checkRange("max_client_count", maxClientCount, 0, Integer.MAX_VALUE);

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves the whole cluster's segments to clients and to nodes lower in the {@link FeedTree}. A root
  * collects them. Any other node forwards its source's frames, and collects only while it has none.
+ *
+ * <p>Invariant: each subscriber reports a greater depth than this node has. The links therefore
+ * form no cycle, even among nodes with different member lists.
  */
 final class FeedDistributor implements FeedCollector.Listener, FeedLink.Listener {
 
@@ -61,8 +64,10 @@ final class FeedDistributor implements FeedCollector.Listener, FeedLink.Listener
   }
 
   void setLayout(FeedLayout newLayout) {
-    boolean moved = !newLayout.sources().equals(layout.sources());
+    boolean moved =
+        !newLayout.sources().equals(layout.sources()) || newLayout.depth() != layout.depth();
     layout = newLayout;
+    subscriptions.closeSubscribers(request -> !isDescendant(request));
     if (moved) {
       closeSource();
       openSource(ARRIVAL_TICK_COUNT);
@@ -72,6 +77,10 @@ final class FeedDistributor implements FeedCollector.Listener, FeedLink.Listener
   }
 
   void addSubscriber(Connection connection, Subscribe request) {
+    if (!isDescendant(request)) {
+      connection.close();
+      return;
+    }
     if (!subscriptions.tryAddSubscriber(connection, request)) {
       connection.send(new ControlMessage.Failure(0, FULL_ERROR));
       return;
@@ -147,7 +156,8 @@ final class FeedDistributor implements FeedCollector.Listener, FeedLink.Listener
         /* maxClientCount= */ 0,
         computeDemand(),
         samples.takeLists(),
-        List.of());
+        List.of(),
+        layout.depth());
   }
 
   @Override
@@ -158,6 +168,10 @@ final class FeedDistributor implements FeedCollector.Listener, FeedLink.Listener
       attemptCount = 0;
       closeCollector();
     }
+  }
+
+  private boolean isDescendant(Subscribe request) {
+    return request.depth() > layout.depth();
   }
 
   private void openSource(int replayTickCount) {

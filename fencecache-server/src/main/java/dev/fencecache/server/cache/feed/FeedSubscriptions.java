@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Sends each tick's segments to this node's subscribers. A subscriber is a cursor into the recent
@@ -102,6 +103,15 @@ final class FeedSubscriptions {
     subscribers.forEach(
         (connection, subscriber) -> {
           if (--subscriber.remainingTickCount < 0) {
+            connection.close();
+          }
+        });
+  }
+
+  void closeSubscribers(Predicate<Subscribe> condition) {
+    subscribers.forEach(
+        (connection, subscriber) -> {
+          if (condition.test(subscriber.request)) {
             connection.close();
           }
         });
