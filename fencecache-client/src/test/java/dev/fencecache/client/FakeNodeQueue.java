@@ -10,15 +10,16 @@ final class FakeNodeQueue {
   /** The delay of each message after it has left the queue. */
   Duration pathDelay = Duration.ZERO;
 
+  Duration serviceTime;
+
   private final FakeNode node;
-  private final long serviceNanos;
   private long idleAtNanos;
   private long queuedSinceNanos;
   private long reportedAtNanos;
 
   private FakeNodeQueue(FakeNode node, Duration serviceTime) {
     this.node = node;
-    serviceNanos = serviceTime.toNanos();
+    this.serviceTime = serviceTime;
     idleAtNanos = node.process.getClock().readNanos();
     queuedSinceNanos = idleAtNanos;
     reportedAtNanos = idleAtNanos;
@@ -34,7 +35,7 @@ final class FakeNodeQueue {
   private Message delayReply(Message reply) {
     long nowNanos = node.process.getClock().readNanos();
     long waitNanos = Math.max(0, idleAtNanos - nowNanos);
-    idleAtNanos = nowNanos + waitNanos + serviceNanos;
+    idleAtNanos = nowNanos + waitNanos + serviceTime.toNanos();
     node.replyDelay = pathDelay.plusNanos(idleAtNanos - nowNanos);
     if (waitNanos < CacheMessage.Backlog.MIN_DELAY_NANOS) {
       queuedSinceNanos = idleAtNanos;

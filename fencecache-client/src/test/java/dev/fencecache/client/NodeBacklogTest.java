@@ -172,6 +172,16 @@ class NodeBacklogTest {
   }
 
   @Test
+  void movesTheHeldReadsOfASlowNodeToOtherCopies() {
+    runMillis(300, DOUBLE_LOAD);
+
+    queues.get(0).serviceTime = Duration.ofMillis(20);
+    runMillis(3000, () -> 1);
+
+    assertThat(failureCount).isZero();
+  }
+
+  @Test
   void answersTheHeldReadsOfANodeThatCrashes() {
     runMillis(300, DOUBLE_LOAD);
 

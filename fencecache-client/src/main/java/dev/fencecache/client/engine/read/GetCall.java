@@ -151,6 +151,11 @@ final class GetCall extends ReadCall {
   }
 
   @Override
+  protected boolean hasAlternative() {
+    return read.hasUntriedCopy();
+  }
+
+  @Override
   protected void onSkip() {
     read.handleSkippedGet(peer);
   }

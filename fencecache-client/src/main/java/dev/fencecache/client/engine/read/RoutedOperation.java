@@ -100,7 +100,7 @@ abstract class RoutedOperation extends Operation {
     return false;
   }
 
-  private boolean hasUntriedCopy() {
+  final boolean hasUntriedCopy() {
     return router.findResponsiveCopy(router.getPreferenceList(key), triedRanks) != Router.NO_RANK;
   }
 

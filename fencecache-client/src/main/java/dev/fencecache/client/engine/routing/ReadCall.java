@@ -15,6 +15,9 @@ public abstract class ReadCall extends Call {
   /** Returns whether the caller could still use a reply that arrives at {@code replyAtNanos}. */
   protected abstract boolean isReplyUsable(long replyAtNanos);
 
+  /** Returns whether another node could take the request at once, after {@link #onLoss}. */
+  protected abstract boolean hasAlternative();
+
   /** The call is not sent, because its reply would not be usable. */
   protected abstract void onSkip();
 

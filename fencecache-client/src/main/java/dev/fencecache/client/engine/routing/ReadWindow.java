@@ -169,6 +169,9 @@ final class ReadWindow extends DeadlineQueue.Entry {
     while (heldCalls.size() > computeMaxHeldCount()) {
       refuseCall(takeHeldCall());
     }
+    while (!heldCalls.isEmpty() && heldCalls.element().hasAlternative()) {
+      takeHeldCall().onLoss("node=" + peer.member.id() + " has a backlog of reads");
+    }
     if (!heldCalls.isEmpty() && lastReadId == lastReadIdAtTick) {
       checkSilentPeer();
     }
@@ -201,7 +204,7 @@ final class ReadWindow extends DeadlineQueue.Entry {
     while (!heldCalls.isEmpty() && hasCapacity()) {
       ReadCall call = takeHeldCall();
       heldInRound = true;
-      if (call.isReplyUsable(deadlines.clock.readNanos() + peer.getLatencyNanos())) {
+      if (call.isReplyUsable(deadlines.clock.readNanos() + peer.getSustainedLatencyNanos())) {
         sentCounter.increment();
         peer.sendCall(call, call.overdueNanos);
       } else {

@@ -319,14 +319,14 @@ public final class Router {
   }
 
   /**
-   * Returns the rank of a responsive node that keeps the slot's values, has all deletes and has no
-   * backlog, or {@link #NO_RANK}.
+   * Returns the rank of a responsive node that keeps the slot's values, has all deletes and would
+   * get a read at once, or {@link #NO_RANK}.
    */
   public int findResponsiveCopy(Peer[] nodes, int excludedRanks) {
     for (int rank = 0; rank < placement.getCopyCount(); rank++) {
       if ((excludedRanks & (1 << rank)) == 0
           && nodes[rank].isResponsive()
-          && !nodes[rank].isBacklogged()
+          && !nodes[rank].isWindowFull()
           && !nodes[rank].mayLackDeletes()) {
         return rank;
       }
