@@ -72,6 +72,33 @@ BEGIN
                  AND digest = fencecache.compute_digest(d));
 END $$;
 
+-- Replaces prefixes and their parallel causes by fewer, shorter prefixes that cover them. Those cover no other
+-- installed prefix, unless there would be more than max_count. The invalidation of an unchanged key is harmless.
+CREATE OR REPLACE FUNCTION fencecache.merge_prefixes(INOUT prefixes text[], INOUT causes text[], max_count integer)
+LANGUAGE plpgsql SET enable_sort = on AS $$
+DECLARE
+  covers text[];
+  max_length integer;
+BEGIN
+  SELECT array_agg(prefix), array_agg(cause), array_agg(left(prefix, cover_length)), max(cover_length)
+    INTO prefixes, causes, covers, max_length
+    FROM (SELECT prefix, cause, coalesce(min(length) FILTER (WHERE covers_only_changes), length(prefix)) AS cover_length
+            FROM (SELECT prefix, cause, length, every(cause IS NOT NULL) OVER (PARTITION BY left(prefix, length))
+                    FROM (SELECT prefix COLLATE "C", min(cause)
+                            FROM (SELECT prefix, coalesce(cause, '') FROM unnest(prefixes, causes) given (prefix, cause)
+                                  UNION ALL SELECT key_prefix, NULL FROM fencecache.cached_table) listed (prefix, cause)
+                           GROUP BY 1) known (prefix, cause),
+                         generate_series(0, length(prefix)) length) heads (prefix, cause, length, covers_only_changes)
+           WHERE cause IS NOT NULL GROUP BY prefix, cause) changed;
+  WHILE (SELECT count(DISTINCT left(cover, max_length)) FROM unnest(covers) cover) > max_count LOOP
+    max_length := max_length - 1;
+  END LOOP;
+  SELECT array_agg(cover ORDER BY cover), array_agg(cause ORDER BY cover) INTO prefixes, causes
+    FROM (SELECT left(cover, max_length) COLLATE "C",
+                 format('prefix_count=%s changed, such as keys=%s', count(*), min(prefix || '*: ' || cause))
+            FROM unnest(prefixes, causes, covers) changed (prefix, cause, cover) GROUP BY 1) merged (cover, cause);
+END $$;
+
 -- Gives a position to every visible write and returns the last batch. The commit flushes the WAL,
 -- so those writes are durable even if their own commits were asynchronous. The parameters are those
 -- of assign_history and has_only_harmless_commits. Needs READ COMMITTED.
@@ -82,6 +109,9 @@ DECLARE
   max_page_count CONSTANT integer := 400;
   -- A larger batch takes a position for every page that it could have, so that its rows are read only once.
   max_counted_write_count CONSTANT integer := least(32, fencecache.get_page_size());
+  -- Each prefix is a record in every slot, which precedes the later writes of all tables.
+  max_unmerged_prefix_count CONSTANT integer := 32;
+  max_prefix_count CONSTANT integer := 256;
   max_check_count CONSTANT integer := 5;  -- Continuous migrations must not starve the log.
   changes record;
   head fencecache.batch;
@@ -136,6 +166,10 @@ BEGIN
   -- A foreign object that has met this round's writes can be dropped before the next round.
   IF needs_check OR appended.changed_prefixes <> '{}' THEN
     PERFORM fencecache.detect_schema_change() WHERE NOT fencecache.has_current_digest('schema');
+  END IF;
+  IF cardinality(appended.changed_prefixes) > max_unmerged_prefix_count THEN
+    SELECT * INTO appended.changed_prefixes, appended.causes
+      FROM fencecache.merge_prefixes(appended.changed_prefixes, appended.causes, max_prefix_count);
   END IF;
 
   IF appended.is_every_key THEN
