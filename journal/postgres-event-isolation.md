@@ -6,7 +6,7 @@ The figures here are single runs on a machine with about three runnable threads 
 
 ## What the benchmarks found
 
-No call failed in any run. Two events delayed other tables, both through the round that all tables share.
+No call failed in any run, but the loads reached only 1.3 and 1.7 million rows within their time limit. Two events delayed other tables, both through the round that all tables share.
 
 | Event | Cause | Change | Before | After |
 |---|---|---|---|---|
@@ -19,7 +19,7 @@ No call failed in any run. Two events delayed other tables, both through the rou
 ## What still stands in the way
 
 - A round must invalidate all changed tables before it answers a probe, and that needs each one's facts. It computes them three times, in about 40% of its time.
-- An invalidated prefix is 4,096 records, and a large commit one per key. They pass the origin's event loop and the one stream, ahead of other tables' records. A session whose floor is beyond them reads from the origin meanwhile. A record for a prefix in all slots would change the wire protocol.
+- An invalidated prefix is 4,096 records, although [many are merged](bugs/grant-on-many-tables-stopped-all-reads.md), and a large commit one per key. They pass the origin's event loop and the one stream, ahead of other tables' records. A session whose floor is beyond them reads from the origin meanwhile. A record for a prefix in all slots would change the wire protocol.
 
 ## The joins of a listing that is behind
 

@@ -66,7 +66,7 @@ class Timeline:
     def has_time(self) -> bool:
         return time.monotonic() < self.deadline
 
-    def format_report(self, calls: list[Call], facts: str) -> str:
+    def format_report(self, calls: list[Call], facts: str, is_complete: bool = True) -> str:
         """Returns the errors, and then one line for each phase and one with the result."""
         errors = Counter(f"{call.kind}: {call.error[:200]}" for call in calls if call.error)
         lines = [f"count={count} {error}" for error, count in errors.most_common(10)]
@@ -87,7 +87,7 @@ class Timeline:
             failed_count += phase_failed_count
             lines.append(f"{name} {ended_at - started_at:.0f}s failed={phase_failed_count}/{len(phase_calls)} "
                          + " ".join(figures))
-        target = "met" if failed_count == 0 and max_ratio <= MAX_P99_RATIO else "missed"
+        target = "missed" if failed_count > 0 or max_ratio > MAX_P99_RATIO else "met" if is_complete else "untested"
         return "\n".join([*lines, f"{facts} max_p99_ratio={max_ratio:.1f} target={target}"])
 
 
@@ -132,7 +132,8 @@ def measure_open_load() -> str:
                 while count_current_listings(deployment) < len(ORDERS) and timeline.has_time():
                     time.sleep(1)
         return timeline.format_report(
-            calls, f"row_count={row_count}/{LOAD_ROW_COUNT} current_listings={count_current_listings(deployment)}")
+            calls, f"row_count={row_count}/{LOAD_ROW_COUNT} current_listings={count_current_listings(deployment)}",
+            row_count >= LOAD_ROW_COUNT)
 
 
 def fill_cache(deployment: Deployment) -> None:
@@ -190,4 +191,5 @@ def measure_old_snapshot() -> str:
             with timeline.record_phase("released"):
                 session.execute("COMMIT")
                 run_writes(deployment, 20)
-        return timeline.format_report(calls, f"transaction_count={transaction_count}/{TRANSACTION_COUNT}")
+        return timeline.format_report(
+            calls, f"transaction_count={transaction_count}/{TRANSACTION_COUNT}", transaction_count >= TRANSACTION_COUNT)
