@@ -26,3 +26,16 @@ at which the pacer yields.
   written in Java. Speeding up one gains nothing.
 - In a flash sale that saturated the machine, the member did not serve within 58 s. It was confined to the spare CPUs, and for 20 s,
   while 20 cache nodes restarted there, its loader ran for 8% of the time.
+
+## A member with little processor time
+
+A follower with 300,000 rows of 300 bytes was killed and started while eight callers wrote. One run each, on a busy machine:
+
+| Share of the time that it ran | Until it served, s | Of that running, s | CPU time, s | Failed commits |
+|---|---|---|---|---|
+| All | 13 | 13 | 11 | 0 |
+| 8%, by signals | 204 | 17 | 21 | 0 |
+
+So it does catch up, and the delay is mostly its work divided by its share. Raising its priority would take the processor from the nodes
+that serve, and needs a privilege; that was not built. `test_member_restarts_within_a_minute_on_8_percent_of_a_core` is expected to fail.
+It compares CPU time, so that the machine's load hardly matters.

@@ -13,7 +13,7 @@ final class DelayMonitor {
    * The delays in some period.
    *
    * @param stalledPercent the share of time in which the process does not run, or its sync is slow
-   *     and both followers are ahead
+   *     and both followers are ahead. If it is larger, the share that a slow processor loses
    * @param roundTripMillis the shortest round trip to any peer, or 0 if none has answered
    */
   record Delay(int stalledPercent, int roundTripMillis) {
@@ -57,6 +57,7 @@ final class DelayMonitor {
   private static final int MAX_ROUND_TRIP_MILLIS = Short.MAX_VALUE;
   private static final long MAX_SYNC_LAG_NANOS = Duration.ofMillis(40).toNanos();
   private static final long NO_ROUND_TRIP = Long.MAX_VALUE;
+  private static final long NO_BENCHMARK = Long.MAX_VALUE;
 
   /** Limits the transfers if leadership itself makes each member slow, as under a CPU quota. */
   private static final long INELIGIBILITY_NANOS = Duration.ofMinutes(5).toNanos();
@@ -68,6 +69,7 @@ final class DelayMonitor {
   private long pausedNanos;
   private long pausedWindowCount;
   private long roundTripNanos = NO_ROUND_TRIP;
+  private long benchmarkNanos = NO_BENCHMARK;
   private long syncLagNanos;
   private long ineligibleNanos;
 
@@ -89,7 +91,7 @@ final class DelayMonitor {
     long roundTripMillis = roundTripNanos == NO_ROUND_TRIP ? 0 : roundTripNanos / 1_000_000;
     windows.add(
         new Delay(
-            (int) (100 * stalledNanos / windowNanos),
+            (int) Math.max(100 * stalledNanos / windowNanos, computeProcessorLossPercent()),
             Math.clamp(roundTripMillis, 0, MAX_ROUND_TRIP_MILLIS)));
     if (windows.size() > WINDOW_COUNT) {
       windows.removeFirst();
@@ -101,12 +103,18 @@ final class DelayMonitor {
     windowNanos = 0;
     stalledNanos = 0;
     roundTripNanos = NO_ROUND_TRIP;
+    benchmarkNanos = NO_BENCHMARK;
     return true;
   }
 
   /** Only a window's minimum counts, because a commit needs one follower and queues come and go. */
   synchronized void recordRoundTrip(long elapsedNanos) {
     roundTripNanos = Math.min(roundTripNanos, elapsedNanos);
+  }
+
+  /** Records one {@link ProcessorBenchmark}. A window's minimum is a run without preemption. */
+  synchronized void recordBenchmark(long elapsedNanos) {
+    benchmarkNanos = Math.min(benchmarkNanos, elapsedNanos);
   }
 
   /** Returns whether this member has been slow in each of the last windows. */
@@ -133,6 +141,13 @@ final class DelayMonitor {
   /** Returns whether a member that reports {@code delay} has at most half of this one's. */
   synchronized boolean isFasterSuccessor(Delay delay) {
     return isSlow() && listSlowWindows().stream().allMatch(delay::improvesOn);
+  }
+
+  private long computeProcessorLossPercent() {
+    long referenceNanos = ProcessorBenchmark.REFERENCE_DURATION.toNanos();
+    return benchmarkNanos == NO_BENCHMARK || benchmarkNanos <= referenceNanos
+        ? 0
+        : 100 * (benchmarkNanos - referenceNanos) / benchmarkNanos;
   }
 
   private List<Delay> listSlowWindows() {

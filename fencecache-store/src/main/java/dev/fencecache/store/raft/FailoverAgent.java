@@ -103,9 +103,11 @@ final class FailoverAgent {
    * thread is interrupted.
    */
   void resignOnDelays(RatisMember ratis, DelayMonitor monitor) throws InterruptedException {
+    var benchmark = new ProcessorBenchmark(context.getClock());
     for (long sampleCount = 0; ; sampleCount++) {
       if (sampleCount % SAMPLES_PER_PING == 0) {
         peers.channels().forEach(channel -> measureRoundTrip(channel, monitor));
+        monitor.recordBenchmark(benchmark.measureNanos());
       }
       long flushIndex = ratis.getLog().getFlushIndex();
       long startedAtNanos = context.getClock().readNanos();

@@ -23,6 +23,27 @@ class DelayMonitorTest {
     assertThat(monitor.isFasterSuccessor(new Delay(0, 30))).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "30, 30, false, 0",
+    "30, 5000, false, 0",
+    "100, 100, false, 30",
+    "280, 900, true, 75"
+  })
+  void classifiesProcessorByFastestBenchmark(
+      int firstMicros, int secondMicros, boolean isSlow, int percent) {
+    for (int pingCount = 0; pingCount < 50; pingCount++) {
+      monitor.recordBenchmark(firstMicros * 1000L);
+      monitor.recordBenchmark(secondMicros * 1000L);
+      recordSamples(20, 5, false);
+    }
+
+    assertThat(monitor.isSlow()).isEqualTo(isSlow);
+    assertThat(monitor.computeReportedDelay()).isEqualTo(new Delay(percent, 0));
+    assertThat(monitor.isFasterSuccessor(new Delay(0, 0))).isEqualTo(isSlow);
+    assertThat(monitor.isFasterSuccessor(new Delay(percent, 0))).isFalse();
+  }
+
   @Test
   void isSlowWithinTwoSecondsOfLosingHalfItsTime() {
     recordSamples(1090, 5, false);
