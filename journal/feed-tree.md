@@ -42,4 +42,4 @@ Scale 0.1 on a 32-vCPU AMD EPYC VM, one run each. The second column also has [op
 
 A collector receives 20 frames a second from each node, and sends the whole feed to up to eight clients and three nodes. Its failure interrupts all of them, where it used to interrupt one or two. They move to the other collector, which replays the fences in between.
 
-A second reading found no path to a stale answer, because a segment's proof depends on no route. A node whose parent had failed tried another zone's root before its own, which is fixed. One hazard was not reproduced: two nodes with different member lists, whose parents have both failed, could each take the other for a root, and forward frames in a cycle until the lists agree.
+A second reading found no path to a stale answer, because a segment's proof depends on no route. A node whose parent had failed tried another zone's root before its own, which is fixed. Two nodes with different member lists could [forward frames in a cycle](bugs/feed-frames-in-a-cycle.md), which is fixed too.

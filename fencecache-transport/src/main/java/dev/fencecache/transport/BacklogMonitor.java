@@ -72,7 +72,7 @@ final class BacklogMonitor {
       long delayNanos =
           Math.max(
               previousWorkNanos, unread ? Math.min(durationNanos, nowNanos - unreadSinceNanos) : 0);
-      if (delayNanos < MIN_DELAY_NANOS) {
+      if (Math.min(delayNanos, durationNanos) < MIN_DELAY_NANOS) {
         return null;
       }
       reportedAtNanos = nowNanos;

@@ -21,13 +21,13 @@ class BacklogMonitorTest {
   @Test
   void reportsLongIterationsUntilOneIsShort() {
     runIterations(11, 10 * MILLISECOND, false);
-    assertThat(reports).hasSize(10);
-    assertThat(reports.get(9).delayNanos()).isBetween(9 * MILLISECOND, 10 * MILLISECOND);
-    assertThat(reports.get(9).durationNanos()).isEqualTo(90 * MILLISECOND);
+    assertThat(reports).hasSize(9);
+    assertThat(reports.get(8).delayNanos()).isBetween(9 * MILLISECOND, 10 * MILLISECOND);
+    assertThat(reports.get(8).durationNanos()).isEqualTo(90 * MILLISECOND);
 
     runIterations(100, MILLISECOND, false);
 
-    assertThat(reports).hasSize(11);
+    assertThat(reports).hasSize(10);
   }
 
   @Test
@@ -39,11 +39,11 @@ class BacklogMonitorTest {
   }
 
   @Test
-  void excludesAPauseFromTheDuration() {
+  void reportsNoSinglePause() {
     runIterations(1, 1000 * MILLISECOND, false);
     runIterations(100, MILLISECOND, false);
 
-    assertThat(reports).extracting(Backlog::durationNanos).containsExactly(0L);
+    assertThat(reports).isEmpty();
   }
 
   @Test

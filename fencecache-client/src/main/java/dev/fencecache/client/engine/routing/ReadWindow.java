@@ -122,8 +122,9 @@ final class ReadWindow extends DeadlineQueue.Entry {
     if (active) {
       reportedInRound = true;
       neededInInterval = true;
-      // An earlier report concerns requests that were sent under the previous limit.
-      if (lastReadId >= reducedAtId) {
+      // An earlier report concerns requests that were sent under the previous limit. A limit that
+      // is mostly unused has not caused the backlog.
+      if (lastReadId >= reducedAtId && 2 * (lastSentId - lastReadId) >= (long) limit) {
         reduceLimit(backlog.delayNanos());
       }
     } else if (backlog.durationNanos() >= MIN_BACKLOG_NANOS) {
