@@ -33,6 +33,19 @@ class TableRefusalTest {
   }
 
   @Test
+  void asksAnotherReplicaAfterOverloadWithoutDelay() {
+    FenceCacheClient client = cluster.startClient();
+    refuseView(Role.REPLICA, RequestError.of(ErrorCode.OVERLOADED, "view=card is slow"));
+    cluster.listNodes(Role.REPLICA).get(0).refusalPolicy = message -> null;
+    refuseView(Role.PRIMARY_GROUP, LOCK_ERROR);
+
+    assertThat(cluster.awaitResult(client.getAllAsync(listKeys("card:", 20))))
+        .allMatch(result -> result.getError() == null);
+    assertThat(cluster.getNode(cluster.primaryId).listReceived(ReadRequest.class))
+        .noneMatch(request -> request.keys().get(0).toString().startsWith("card:"));
+  }
+
+  @Test
   void awaitsLockOnPrimaryAlthoughReplicasAreOverloaded() {
     FenceCacheClient client = cluster.startClient();
     refuseView(Role.REPLICA, new RequestError(ErrorCode.OVERLOADED, "slow", 25, null, null));

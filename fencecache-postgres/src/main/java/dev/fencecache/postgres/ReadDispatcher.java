@@ -442,13 +442,13 @@ final class ReadDispatcher {
     /**
      * Returns the error for a new read that this full queue refuses. The primary's {@link
      * #OVERLOAD_ERROR} makes a client refuse its reads of other tables too. A standby's sends them
-     * to other servers, whereas otherwise only this table's reads go to the primary.
+     * to other servers, whereas {@link #tableOverloadError} sends only this read there.
      */
     RequestError classifyRefusal(boolean isPrimary) {
       if (state == TableState.LOCKED) {
         return tableError;
       } else if (!isPrimary) {
-        return overloadDetector.hasFastTable() ? tableError : OVERLOAD_ERROR;
+        return overloadDetector.hasFastTable() ? tableOverloadError : OVERLOAD_ERROR;
       }
       boolean isTableOverloaded = refusalPeriod.recordRefusal();
       if (isEveryTableSlow() && overloadDetector.recordRefusal()) {

@@ -314,8 +314,8 @@ class ReadDispatcherTest {
     product.startReads(2000, 2);
     runMillis(1000);
 
-    assertThat(dispatcher.findRefusal(product.definition).code())
-        .isEqualTo(hasFastTable ? ErrorCode.UNAVAILABLE : ErrorCode.OVERLOADED);
+    assertThat(describeStatus(dispatcher.findRefusal(product.definition)))
+        .isEqualTo(hasFastTable ? TABLE_OVERLOADED : "OVERLOADED");
     assertThat(dispatcher.findRefusal(seller.definition)).isNull();
   }
 
