@@ -96,6 +96,7 @@ class UniqueKeyIT extends ListingFixture {
   @ValueSource(strings = {"read committed", "repeatable read"})
   void usesIndexThatIsCreatedAfterInstall(String isolation) throws SQLException {
     installAndStart("");
+    runSql("CREATE UNIQUE INDEX ON tag ((-id))");
     Connection writer = beginTransaction("DELETE FROM tag WHERE id = 3");
     writer.commit();
     Sql.runStatements(writer, "SET TRANSACTION ISOLATION LEVEL %s; SELECT".formatted(isolation));
@@ -157,6 +158,26 @@ class UniqueKeyIT extends ListingFixture {
     assertOnlyRestoredRowIsRefused("DELETE FROM tag WHERE id = 1", "1");
     installTable("tag");
     assertOnlyRestoredRowIsRefused("DELETE FROM tag WHERE id = 2", "2");
+  }
+
+  @Test
+  void evaluatesNoPredicateWithTypeOfOtherRole() throws SQLException {
+    runSql(
+        """
+        CREATE ROLE type_owner; CREATE TYPE state AS ENUM ('on'); ALTER TYPE state OWNER TO type_owner;
+        ALTER TABLE tag ADD state state DEFAULT 'on'; CREATE UNIQUE INDEX ON tag (name) WHERE state = 'on'
+        """);
+    registerResource(() -> runSql("DROP OWNED BY type_owner CASCADE; DROP ROLE type_owner"));
+    installAndStart(LIST_VIEW);
+    runSql("DELETE FROM tag WHERE id = 3");
+
+    runSql(
+        """
+        CREATE FUNCTION reject_call() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN ASSERT false; END';
+        ALTER TYPE state RENAME TO old_state; CREATE DOMAIN state AS old_state CHECK (reject_call())
+        """);
+
+    assertOnlyRestoredRowIsRefused("DELETE FROM tag WHERE id = 1", "1");
   }
 
   @Test

@@ -69,10 +69,13 @@ final class UniqueIndexes {
         .formatted(createChangeTest(), description, quoteJson(plainNameLists), indirectWriteTest);
   }
 
-  /** Records all keys of the write, or else invalidates {@code prefixes}. */
+  /**
+   * Records all keys of the write, or else invalidates {@code prefixes}. Unlike {@code PERFORM}, an
+   * assignment is planned only once.
+   */
   String createRecordStatement(String prefixes) {
     return """
-      PERFORM fencecache.record_unique_keys(OLD, NEW, %1$s, %2$s,
+      written_key := fencecache.record_unique_keys(OLD, NEW, %1$s, %2$s,
             pg_catalog.jsonb_object_field_text(%2$s, 'table_id')::pg_catalog.oid, '%3$s', %4$s)"""
         .formatted(indirectWriteTest, description, table.toTriggerFunction(), prefixes);
   }

@@ -57,46 +57,59 @@ BEGIN
                                            WHERE (SELECT typtype = 'd' FROM pg_type WHERE oid = type_id)) END));
 END $$;
 
+CREATE OR REPLACE FUNCTION fencecache.find_column_name(table_id oid, column_number int2) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT attname FROM pg_attribute WHERE attrelid = table_id AND attnum = column_number);
+END $$;
+
 -- Returns the table with this row type, and the unique indexes and exclusion constraints that its rows have. An
 -- index that contains row_key_names identifies no more than those. A seed depends on no name and on no index's OID,
 -- so it survives a renamed column or a replaced index. A name in column_names is null for the whole row.
 CREATE OR REPLACE FUNCTION fencecache.read_unique_indexes(row_type_id oid, row_key_names text[]) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
+  default_collation_id CONSTANT oid := 100;
   table_id CONSTANT oid := (SELECT typrelid FROM pg_type WHERE oid = row_type_id);
   item record;
+  column_name text;
+  collation_name text;
+  key_names text[];
+  column_names text[];
+  parts jsonb;
   indexes jsonb := '[]';
 BEGIN
-  FOR item IN
-    SELECT i.*, parts.*
-      FROM pg_index i, LATERAL (
-        SELECT array_agg(attname::text ORDER BY number) FILTER (WHERE collation_name IS NULL) AS key_names,
-               array_agg(attname::text ORDER BY number) AS part_names,
-               array_agg(collation_name ORDER BY number) AS collation_names
-          FROM generate_series(1, indnkeyatts) number
-          LEFT JOIN pg_attribute ON attrelid = table_id AND attnum = indkey[number - 1], LATERAL (
-            -- Under every deterministic collation, only equal bytes are equal.
-            SELECT (SELECT oid::regcollation::text FROM pg_collation
-                     WHERE oid = indcollation[number - 1] AND oid IS DISTINCT FROM attcollation AND NOT collisdeterministic)
-          ) collated (collation_name)) parts
-     WHERE indrelid = table_id AND (indisunique OR indisexclusion) AND indisready
-       AND (row_key_names <> '{}' AND row_key_names <@ key_names) IS NOT TRUE
-  LOOP
+  -- Each connection's first write plans these queries, so they are small.
+  FOR item IN SELECT * FROM pg_index WHERE indrelid = table_id AND (indisunique OR indisexclusion) AND indisready LOOP
+    key_names := '{}';
+    column_names := '{}';
+    parts := '[]';
+    FOR number IN 1 .. item.indnkeyatts LOOP
+      column_name := fencecache.find_column_name(table_id, item.indkey[number - 1]);
+      collation_name := NULL;
+      IF item.indcollation[number - 1] NOT IN (0, default_collation_id) THEN
+        -- Under every deterministic collation, only equal bytes are equal.
+        SELECT oid::regcollation INTO collation_name FROM pg_collation
+         WHERE oid = item.indcollation[number - 1] AND NOT collisdeterministic AND NOT EXISTS (
+           SELECT FROM pg_attribute WHERE attrelid = table_id AND attname = column_name::name AND attcollation = oid);
+      END IF;
+      key_names := key_names || CASE WHEN collation_name IS NULL THEN column_name END;
+      column_names := column_names || array_remove(ARRAY[column_name], NULL);
+      parts := parts || jsonb_build_object('name', column_name, 'sql', concat(
+        coalesce(quote_ident(column_name), '(' || pg_get_indexdef(item.indexrelid, number, false) || ')'),
+        ' COLLATE ' || collation_name));
+    END LOOP;
+    CONTINUE WHEN row_key_names <> '{}' AND row_key_names <@ key_names;
+    IF item.indexprs IS NOT NULL OR item.indpred IS NOT NULL THEN
+      column_names := column_names || ARRAY(
+        SELECT DISTINCT fencecache.find_column_name(table_id, match[1]::int2)
+          FROM regexp_matches(concat(item.indexprs, item.indpred), ':varattno (\d+)', 'g') match);
+    END IF;
     indexes := indexes || jsonb_build_object(
       'seed', (SELECT hashtextextended(concat(indrelid, (indkey::int2[])[:indnkeyatts - 1],
                                               ARRAY(SELECT (regexp_matches(indexprs, ':varattno (\d+)', 'g'))[1])), 0)
                  FROM pg_index WHERE indexrelid = coalesce(pg_partition_root(item.indexrelid), item.indexrelid)),
-      'column_names', ARRAY(
-        SELECT unnest(array_remove(item.part_names, NULL))
-        UNION
-        SELECT (SELECT attname::text FROM pg_attribute WHERE attrelid = table_id AND attnum = number[1]::int2)
-          FROM regexp_matches(concat(item.indexprs, item.indpred), ':varattno (\d+)', 'g') number),
-      'parts', ARRAY(
-        SELECT jsonb_build_object('name', name, 'sql', concat(
-                 coalesce(quote_ident(name), '(' || pg_get_indexdef(item.indexrelid, number::integer, false) || ')'),
-                 ' COLLATE ' || item.collation_names[number]))
-          FROM unnest(item.part_names) WITH ORDINALITY part (name, number)),
-      'predicate', pg_get_expr(item.indpred, table_id),
+      'column_names', column_names, 'parts', parts, 'predicate', pg_get_expr(item.indpred, table_id),
       'is_trusted', (item.indexprs IS NULL AND item.indpred IS NULL) OR fencecache.has_trusted_expressions(item.indexrelid),
       'has_distinct_nulls', NOT item.indnullsnotdistinct);
   END LOOP;
@@ -164,7 +177,8 @@ END $$;
 -- invalidated by each new or dropped index.
 CREATE OR REPLACE FUNCTION fencecache.describe_unique_indexes(null_row anyelement, row_key_names text[]) RETURNS jsonb
 LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on
-SET array_nulls = on SET DateStyle = ISO SET IntervalStyle = iso_8601 SET extra_float_digits = 3 SET jit = off AS $$
+SET array_nulls = on SET DateStyle = ISO SET IntervalStyle = iso_8601 SET extra_float_digits = 3 SET jit = off
+SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   description CONSTANT jsonb := fencecache.read_latest_unique_indexes(pg_typeof(null_row), row_key_names);
   item record;
@@ -175,6 +189,9 @@ DECLARE
   is_plain boolean;
   indexes jsonb := '[]';
 BEGIN
+  IF description -> 'indexes' = '[]' THEN
+    RETURN description;
+  END IF;
   FOR item IN
     SELECT * FROM jsonb_to_recordset(description -> 'indexes')
       AS (seed bigint, column_names text[], parts jsonb, predicate text, is_trusted boolean, has_distinct_nulls boolean)
@@ -241,9 +258,10 @@ END $$;
 -- Records the released keys of old_row and, with has_claims, the claimed keys of new_row. This plans a query for
 -- each, so a trigger computes the released keys of the plain indexes that it knows by itself. table_id is only there
 -- to be in the caller's plan. If a query no longer fits the catalog, every key with the prefixes counts as written.
+-- Returns NULL.
 CREATE OR REPLACE FUNCTION fencecache.record_unique_keys(
   old_row anyelement, new_row anyelement, has_claims boolean, description jsonb, table_id oid,
-  trigger_function text, prefixes text[]) RETURNS void
+  trigger_function text, prefixes text[]) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET array_nulls = on AS $$
 DECLARE
   item jsonb;
@@ -278,4 +296,5 @@ BEGIN
     INSERT INTO fencecache.outbox (transaction_id, write_number, write_id, key, is_view)
     VALUES (pg_current_xact_id(), fencecache.get_next_write_number(), fencecache.get_next_write_id(), written_key, false);
   END LOOP;
+  RETURN NULL;
 END $$;
