@@ -135,9 +135,6 @@ final class TriggerFunction {
                 Sql.quoteLiteral(table.toSql()),
                 String.join(",", columnNumbers),
                 Scripts.quoteArray(listColumnNames()));
-    // The last element is no key. It asks for those that the others lack.
-    var uniqueElements = new ArrayList<>(uniqueIndexes.listReleasedKeys());
-    uniqueElements.add("CASE WHEN %s THEN '' END".formatted(uniqueIndexes.createOtherKeyTest()));
     return """
 
       DECLARE
@@ -159,8 +156,13 @@ final class TriggerFunction {
         END IF;
         BEGIN
           matched_id := %8$s;
-          keys := CASE WHEN %7$s::pg_catalog.regclass IS NOT NULL THEN
-            %2$s END;
+          IF %22$s THEN
+            keys := CASE WHEN %7$s::pg_catalog.regclass IS NOT NULL THEN
+              %2$s END;
+          ELSE
+            keys := CASE WHEN %7$s::pg_catalog.regclass IS NOT NULL THEN
+              %23$s END;
+          END IF;
         EXCEPTION WHEN %12$s THEN
           keys := fencecache.evaluate_keys(OLD, NEW, %16$s, %3$s);
           keys[%20$s] := '';
@@ -178,8 +180,7 @@ final class TriggerFunction {
       """
         .formatted(
             quotePrefixes(),
-            formatKeyArray(
-                use -> createKeyPair(use, "OLD", "NEW"), EditSource::createKeyPair, uniqueElements),
+            createKeyArray(uniqueIndexes.listKeyElements()),
             formatKeyArray(
                 use -> Sql.quoteLiteral(createKeyQuery(use)),
                 source -> Sql.quoteLiteral(source.createKeyQuery()),
@@ -203,8 +204,15 @@ final class TriggerFunction {
             hasView ? "" : createLengthTest("written_key") + " OR ",
             SIZE_CHECK_INTERVAL,
             segments.createRenewalCall(),
-            countPairedKeys() + uniqueElements.size(),
-            uniqueIndexes.createRecordStatement(quotePrefixes()));
+            countPairedKeys() + uniqueIndexes.countPlainIndexes() + 1,
+            uniqueIndexes.createRecordStatement(quotePrefixes()),
+            uniqueIndexes.createColumnTest(),
+            createKeyArray(uniqueIndexes.listFallbackElements()));
+  }
+
+  private String createKeyArray(List<String> uniqueElements) {
+    return formatKeyArray(
+        use -> createKeyPair(use, "OLD", "NEW"), EditSource::createKeyPair, uniqueElements);
   }
 
   private int countPairedKeys() {
@@ -307,7 +315,7 @@ final class TriggerFunction {
             "NOT " + uniqueIndexes.createChangeTest(),
             createValueTest(use, "OLD", "NEW"));
     return """
-        IF OLD IS DISTINCT FROM NULL THEN
+        IF OLD IS DISTINCT FROM NULL AND %s THEN
           BEGIN
             written_key := %s;
           EXCEPTION WHEN %s THEN
@@ -322,6 +330,7 @@ final class TriggerFunction {
         END IF;
       """
         .formatted(
+            uniqueIndexes.createColumnTest(),
             createKey(use, "OLD", condition),
             PLAN_ERRORS,
             createLengthTest("written_key"),
@@ -365,7 +374,7 @@ final class TriggerFunction {
   private String createViewStatements(int firstIndex) {
     int listingIndex =
         editSources.size() + (int) uses.stream().filter(use -> use.kind != Kind.LISTING).count();
-    int releasedKeyCount = uniqueIndexes.listReleasedKeys().size();
+    int releasedKeyCount = uniqueIndexes.countPlainIndexes();
     var slices = new ArrayList<String>();
     if (listingIndex > firstIndex) {
       slices.add("keys[%s:%s]".formatted(2 * firstIndex + 1, 2 * listingIndex));

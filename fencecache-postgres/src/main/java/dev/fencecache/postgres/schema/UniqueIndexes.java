@@ -2,6 +2,8 @@ package dev.fencecache.postgres.schema;
 
 import dev.fencecache.postgres.jdbc.Sql;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Generates the SQL by which a table's trigger records the keys of its unique indexes. See {@code
@@ -47,26 +49,42 @@ final class UniqueIndexes {
         otherIndexes.stream().filter(Index::isPlain).map(Index::keyNames).distinct().toList();
   }
 
+  /**
+   * Tests whether the table still has the columns that {@link #createChangeTest} and {@link
+   * #listKeyElements} name, and whether its indexes read no others.
+   */
+  String createColumnTest() {
+    return "pg_catalog.oideq(TG_RELID, fencecache.match_index_columns(%s, %s))"
+        .formatted(description, quoteJson(columnNames));
+  }
+
   /** Tests whether the write can release or claim a key. */
   String createChangeTest() {
-    String unknownColumnTest =
-        "pg_catalog.oideq(TG_RELID, %s) IS NOT TRUE".formatted(createColumnMatch());
     return columnNames.isEmpty()
-        ? "(" + unknownColumnTest + ")"
-        : "(%s OR OLD IS NOT DISTINCT FROM NULL OR NEW IS NOT DISTINCT FROM NULL OR %s)"
+        ? "false"
+        : "(OLD IS NOT DISTINCT FROM NULL OR NEW IS NOT DISTINCT FROM NULL OR %s)"
+            .formatted(TriggerFunction.createChangeTest(columnNames, "OLD", "NEW"));
+  }
+
+  int countPlainIndexes() {
+    return plainNameLists.size();
+  }
+
+  /**
+   * Returns the key that {@code OLD} releases in each plain index, or NULL. One more element
+   * follows, which is not NULL if the write can have other keys.
+   */
+  List<String> listKeyElements() {
+    String otherKeyTest =
+        "%s AND ((fencecache.has_other_index(%s, %s) AND OLD IS DISTINCT FROM NULL) OR %s)"
             .formatted(
-                unknownColumnTest, TriggerFunction.createChangeTest(columnNames, "OLD", "NEW"));
+                createChangeTest(), description, quoteJson(plainNameLists), indirectWriteTest);
+    return listElements(this::createReleasedKey, otherKeyTest);
   }
 
-  /** Returns the key that {@code OLD} releases in each plain index, or NULL. */
-  List<String> listReleasedKeys() {
-    return plainNameLists.stream().map(this::createReleasedKey).toList();
-  }
-
-  /** Tests whether the write can have a key that {@link #listReleasedKeys} lacks. */
-  String createOtherKeyTest() {
-    return "%s AND ((fencecache.has_other_index(%s, %s) AND OLD IS DISTINCT FROM NULL) OR %s)"
-        .formatted(createChangeTest(), description, quoteJson(plainNameLists), indirectWriteTest);
+  /** Like {@link #listKeyElements}, for a table that fails {@link #createColumnTest}. */
+  List<String> listFallbackElements() {
+    return listElements(_ -> "NULL", "OLD IS DISTINCT FROM NULL OR " + indirectWriteTest);
   }
 
   /**
@@ -80,8 +98,12 @@ final class UniqueIndexes {
         .formatted(indirectWriteTest, description, table.toTriggerFunction(), prefixes);
   }
 
-  private String createColumnMatch() {
-    return "fencecache.match_index_columns(%s, %s)".formatted(description, quoteJson(columnNames));
+  private List<String> listElements(
+      Function<List<String>, String> keyFactory, String otherKeyTest) {
+    return Stream.concat(
+            plainNameLists.stream().map(keyFactory),
+            Stream.of("CASE WHEN %s THEN '' END".formatted(otherKeyTest)))
+        .toList();
   }
 
   private String createReleasedKey(List<String> keyNames) {

@@ -63,9 +63,9 @@ BEGIN
   RETURN (SELECT attname FROM pg_attribute WHERE attrelid = table_id AND attnum = column_number);
 END $$;
 
--- Returns the table with this row type, and the unique indexes and exclusion constraints that its rows have. An
+-- Returns the table with this row type, its columns, and its unique indexes and exclusion constraints. An
 -- index that contains row_key_names identifies no more than those. A seed depends on no name and on no index's OID,
--- so it survives a renamed column or a replaced index. A name in column_names is null for the whole row.
+-- so it survives a renamed column or a replaced index. A null in an index's column_names is the whole row.
 CREATE OR REPLACE FUNCTION fencecache.read_unique_indexes(row_type_id oid, row_key_names text[]) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -113,7 +113,8 @@ BEGIN
       'is_trusted', (item.indexprs IS NULL AND item.indpred IS NULL) OR fencecache.has_trusted_expressions(item.indexrelid),
       'has_distinct_nulls', NOT item.indnullsnotdistinct);
   END LOOP;
-  RETURN jsonb_build_object('table_id', table_id, 'indexes', indexes);
+  RETURN jsonb_build_object('table_id', table_id, 'indexes', indexes, 'column_names', ARRAY(
+    SELECT attname FROM pg_attribute WHERE attrelid = table_id AND attnum > 0 AND NOT attisdropped));
 END $$;
 
 CREATE OR REPLACE FUNCTION fencecache.raise_unique_indexes() RETURNS trigger
@@ -231,12 +232,12 @@ END $$;
 
 -- The next three functions take a result of describe_unique_indexes, so they too run when a trigger is planned.
 
--- Returns the table's id if its indexes read only column_names, or else NULL.
+-- Returns the table's id if it has column_names and its indexes read no others, or else NULL.
 CREATE OR REPLACE FUNCTION fencecache.match_index_columns(description jsonb, column_names jsonb) RETURNS oid
 LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN CASE WHEN jsonb_path_query_array(description, '$.indexes[*].column_names[*]') <@ column_names
-              THEN description ->> 'table_id' END;
+               AND column_names <@ (description -> 'column_names') THEN description ->> 'table_id' END;
 END $$;
 
 -- Returns the seed of the index with these plain_names, or NULL if there is none.
