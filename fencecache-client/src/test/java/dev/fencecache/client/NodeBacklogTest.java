@@ -26,10 +26,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NodeBacklogTest {
   private static final int KEY_COUNT = 2000;
   private static final int CAPACITY_PER_MILLISECOND = 10;
+  private static final int HALF_LOAD = CAPACITY_PER_MILLISECOND / 2;
+  private static final int DOUBLE_LOAD = 2 * CAPACITY_PER_MILLISECOND;
   private static final Duration SERVICE_TIME = Duration.ofNanos(500_000);
   private static final long DEADLINE_NANOS = Duration.ofMillis(10).toNanos();
-  private static final IntSupplier HALF_LOAD = () -> CAPACITY_PER_MILLISECOND / 2;
-  private static final IntSupplier DOUBLE_LOAD = () -> 2 * CAPACITY_PER_MILLISECOND;
 
   private final FakeCluster cluster = new FakeCluster();
   private final List<FakeNode> nodes = cluster.listNodes(Role.CACHE);
@@ -45,7 +45,7 @@ class NodeBacklogTest {
   void runBelowCapacity() {
     runMillis(1000, () -> 2);
     queues = nodes.stream().map(node -> FakeNodeQueue.limitRate(node, SERVICE_TIME)).toList();
-    runMillis(1000, HALF_LOAD);
+    runMillis(1000, () -> HALF_LOAD);
   }
 
   @ParameterizedTest
@@ -58,9 +58,9 @@ class NodeBacklogTest {
     runMillis(5000, arrivals);
     assertThat(onTimeCount).isGreaterThan(5000 * CAPACITY_PER_MILLISECOND * 85 / 100);
 
-    runMillis(300, HALF_LOAD);
+    runMillis(300, () -> HALF_LOAD);
     failureCount = 0;
-    runMillis(3100, HALF_LOAD);
+    runMillis(3100, () -> HALF_LOAD);
     runBurst();
     assertThat(failureCount).isZero();
   }
@@ -111,9 +111,9 @@ class NodeBacklogTest {
 
   @Test
   void failsNoReadWhenTheClientPausesWhileItHoldsReads() {
-    runMillis(500, DOUBLE_LOAD);
+    runMillis(500, () -> DOUBLE_LOAD);
     pauseClient(1500, () -> 1);
-    runMillis(3000, HALF_LOAD);
+    runMillis(3000, () -> HALF_LOAD);
 
     assertThat(failureCount).isZero();
   }
@@ -122,7 +122,7 @@ class NodeBacklogTest {
   void failsNoReadOnASlowerNetwork() {
     queues.forEach(queue -> queue.pathDelay = Duration.ofMillis(300));
 
-    runMillis(5000, HALF_LOAD);
+    runMillis(5000, () -> HALF_LOAD);
 
     assertThat(failureCount).isZero();
   }
@@ -132,7 +132,7 @@ class NodeBacklogTest {
   void endsRefusalsIfTheNetworkBecomesSlowerDuringAnOverload(int latencyMillis) {
     var random = new SplittableRandom(1);
     IntSupplier arrivals = () -> random.nextInt(CAPACITY_PER_MILLISECOND);
-    runMillis(3000, DOUBLE_LOAD);
+    runMillis(3000, () -> DOUBLE_LOAD);
     queues.forEach(queue -> queue.pathDelay = Duration.ofMillis(latencyMillis));
     runMillis(3500, arrivals);
     failureCount = 0;
@@ -146,23 +146,23 @@ class NodeBacklogTest {
   void refusesNoReadWhileAnotherCopyHasCapacity() {
     nodes.subList(1, nodes.size()).forEach(this::removeRateLimit);
 
-    runMillis(4000, DOUBLE_LOAD);
+    runMillis(4000, () -> DOUBLE_LOAD);
 
     assertThat(failureCount).isZero();
   }
 
   @Test
   void refusesNoReadBecauseRequestsWaitAtANodeForFills() {
-    runMillis(200, DOUBLE_LOAD);
+    runMillis(200, () -> DOUBLE_LOAD);
     // Like readers of a slow database, which wait on another reader's lease.
     for (FakeNode node : nodes) {
       UnaryOperator<Message> queue = node.replyFilter;
       node.replyFilter =
           reply -> {
-            queue.apply(reply);
+            Message queued = queue.apply(reply);
             node.replyDelay =
                 node.replyDelay.plusMillis(reply instanceof CacheMessage.Hit ? 400 : 0);
-            return reply;
+            return queued;
           };
     }
 
@@ -173,7 +173,7 @@ class NodeBacklogTest {
 
   @Test
   void movesTheHeldReadsOfASlowNodeToOtherCopies() {
-    runMillis(300, DOUBLE_LOAD);
+    runMillis(300, () -> DOUBLE_LOAD);
 
     queues.get(0).serviceTime = Duration.ofMillis(20);
     runMillis(3000, () -> 1);
@@ -183,7 +183,7 @@ class NodeBacklogTest {
 
   @Test
   void answersTheHeldReadsOfANodeThatCrashes() {
-    runMillis(300, DOUBLE_LOAD);
+    runMillis(300, () -> DOUBLE_LOAD);
 
     nodes.get(0).process.kill();
     nodes.get(1).process.pause();
@@ -198,7 +198,7 @@ class NodeBacklogTest {
     cluster
         .listNodes(Role.REPLICA, Role.PRIMARY_GROUP)
         .forEach(origin -> origin.refuseRequests(OriginMessage.ReadRequest.class, overload));
-    runMillis(500, DOUBLE_LOAD);
+    runMillis(500, () -> DOUBLE_LOAD);
     // The earlier reads alone take longer than this one's timeout.
     var read = client.getAsync("late", ReadOptions.defaults().withTimeout(Duration.ofMillis(100)));
 
@@ -222,7 +222,7 @@ class NodeBacklogTest {
 
   private void runBurst() {
     runMillis(100, () -> 10 * CAPACITY_PER_MILLISECOND);
-    runMillis(5000, HALF_LOAD);
+    runMillis(5000, () -> HALF_LOAD);
   }
 
   private void runMillis(int millis, IntSupplier arrivals) {

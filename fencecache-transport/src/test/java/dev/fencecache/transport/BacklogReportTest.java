@@ -32,9 +32,9 @@ class BacklogReportTest extends TransportFixture {
   void reportsABacklog() throws InterruptedException {
     Peer peer = startPeer(true);
 
-    Object event;
-    while ((event = peer.events.take()) instanceof ControlMessage.Pong) {
-      peer.send(createGet(true));
+    Object event = peer.events.take();
+    while (event instanceof ControlMessage.Pong) {
+      event = peer.exchange(createGet(true));
     }
 
     assertThat(event).isInstanceOf(CacheMessage.Backlog.class);
