@@ -95,7 +95,34 @@ Two of the three pairs are equal in an overload, and the first is worse without 
 | Repeat no call to a node that is replying and no slower than the others | The simulated collapse came later and was deeper: a seventh of the capacity after 9 s, and no recovery in the next 5 |
 | Tolerate unstarted operations for a quarter of the timeout instead of 250 ms | Not kept. It changes a released limit to avoid 0.4% of refusals in an extreme case. [Half of the timeout](cold-clients.md) was tried later, and reverted. |
 
-What could serve both cases is a signal from the node, which knows whether requests wait in its own sockets, and a window per node that holds the excess in the client. It was not built.
+## A report from the node, and a window
+
+The node knows whether requests wait in its own sockets, which no client can tell from a slower path. `scripts/bench-node-overload` pins three nodes to one CPU, and first showed the collapse on real processes: 22% of the capacity at twice the load, and 17% at ten times. Reads still failed 10 s after the load had fallen.
+
+The remedy has three parts, with one job each.
+
+| Part | Decides | From |
+|---|---|---|
+| `BacklogMonitor`, in the node | Whether reads wait | The time that an iteration spends on reads, and input that a turn leaves unread |
+| `ReadWindow`, for each client and node | How many requests are sent | The node's reports |
+| `OverloadDetector` | Whether a waiting read is refused | The growth of the client's unanswered reads over 1.4 s |
+
+A report alone refuses nothing, because a batch job also keeps a node busy. Holding a read is harmless, so the window can start after 50 ms. Refusing one is not, so that waits for growth.
+
+| Option | Assessment |
+|---|---|
+| The node refuses old requests | Not built. A refusal costs it about as much as a hit. |
+| Report that the event loop is never idle | Not built. With many clients it stays busy on tiny batches, so every window would shrink to its minimum. For the same reason the first 40 µs of a turn do not count. |
+| Report to every peer that knows the message | Not built. Some peers match replies by their order, so a flag in the get asks for reports. |
+| Count all calls in progress against the window | Not built. Readers that wait for a slow fill would close it. It counts the requests after the latest one that has a reply. |
+| Halve the window in each round trip with a report | Failed in simulation. On a path of 300 ms it fell below what the path holds, and 15% of the reads failed at half of the capacity. It now loses only the share that waits in the node, at least an eighth. |
+| Choose between two full nodes by their latency, or skip a read within twice the latency of its timeout | With both, 6% of 12,000 concurrent callers timed out once. The choice now counts the waiting reads, and the margin is one latency. |
+| Count held reads as awaiting replies | Failed on real processes. The scheduler then started no new read, and refused them as a saturated event loop. |
+| Leave a held read with its node | Failed with cold nodes. Reads timed out while another copy was idle, so they now move. |
+
+**What remains.** The first 1.4 s of an overload are late instead of refused. The window applies only after the first reports, so one burst can still fill a node's socket. Values above 32 KiB have their own connection and no window. A node whose network link is saturated looks like a slower path, and reports nothing.
+
+**The limiter's tests.** `NodeBacklogTest` has each scenario of the deleted `ConcurrencyLimiterTest`, with the same bounds, on the real client instead of a model. Its capacity is a fifth of the model's, so the concurrencies are too. The scenario that expected wrong refusals is `OverloadTest.answersEveryReadWhileLatencyRisesSteadily`, which expects none.
 
 ## A slow primary
 
