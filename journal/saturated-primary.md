@@ -15,6 +15,8 @@ In a marketplace run on 59 machines, about 400 SQL writers saturated the primary
 | A backoff per key prefix in the client | Not built. Older clients would lack it, and it needs a new `RefusalReason`. |
 | **After 1 s of refusals, if the table is the only one, or if rounds are slow too and no table is fast; never for a lock** | Chosen. A round reads no table's rows, so its duration shows the server's speed. |
 
+Any other slow table gets [a final refusal without a backoff](bugs/overloaded-view-refused-late.md) after 2 s. That needs no new `RefusalReason`: it is an `OVERLOADED` that names no delay.
+
 Every other refusal of a full queue names a delay of 250 ms, which the client doubles. A read then reaches the origin at most five times in 3 s, instead of 150. Expired reads keep the short delay, because each has waited 1.5 s.
 
 ## The stream
@@ -32,8 +34,28 @@ The last change shows no gain there, because a round has about 1,500 records and
 
 A wrong guess: that the bug fixes had made rounds too slow for the writes. Each origin loaded about 20,000 records a second while the relays fell behind.
 
+## The targets
+
+`scripts/bench-postgres-overload MEASURE` reads 10,000 cached, unwritten rows a second beside each load. These runs had eight cores of a machine whose load average was 80 to 800, and other jobs used the primary's cores too. No answer was wrong, and no read failed later than 5 s after an overload.
+
+| Misses; the primary and its origin have one core | Capacity, keys/s | Answered at twice that | At ten times | Failed hits of 150,000 at ten times |
+|---|---|---|---|---|
+| `row_misses`, two runs | 29,600 and 29,900, the configured limit | 100%, 99% | 97%, 101% | 21,404 and 25,349 |
+| `view_misses`, four runs | 2,800 to 3,800 | 87% to 98% | 88%, 113%, 65%, 101% | 3,741, 0, 324, 0 |
+
+The capacity is measured first, so another job's load moves the shares both ways. No hit failed at twice the capacity. Where the cause of a failed hit was recorded, it was a limit of the one client, whose event loop cannot take 300,000 keys a second.
+
+| `writers`: two cores, and twice the commits that they can run | Failed hits of about 620,000 |
+|---|---|
+| 128 connections | 0 before the fixes of the refusals, and 0 after |
+| 400 connections, before those fixes | 0 and 6,772 |
+| 400 connections, after them | 19,268, 7,350 and 48 |
+
+`synchronous_standby` and `asynchronous_standby` freeze and stop the only standby, with and without its origin. No read failed in two runs of the first and one of the second.
+
 ## Not solved
 
+- With 400 writers, a round's backend gets the share of one writer. Its statements took up to 1.7 s, and were running or waiting for a CPU in about 70% of the samples. A probe waits for up to two rounds, and fails after 3.5 s. The fallback origin then runs rounds too, and each waits for the other's lock. A probe that does not wait for `read_pages` was not built, because the stream would still be as late.
 - A round still takes over 100 ms on the two cores. `read_pages` was 80% to 90% of its backend's samples, and almost half of those waited for `BufferContent`.
 - `BatchLog.appendPage` is now the loop's largest item, with a third of its Java samples.
 - A higher priority for the origin's autogroup needs privileges, so it is left to the operator.
