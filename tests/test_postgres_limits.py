@@ -89,7 +89,6 @@ def test_hit_succeeds_at_writer_endpoint_while_application_fills_max_connections
     assert value is not None
 
 
-@expect_failure("a commit of 64 rows writes them with one statement, which locks every partition")
 def test_large_commit_ignores_lock_on_other_partition(database: Database, cluster: Cluster) -> None:
     database.run_sql("""
         CREATE TABLE sale (id int PRIMARY KEY, amount int) PARTITION BY RANGE (id);

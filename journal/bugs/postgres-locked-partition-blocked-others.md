@@ -4,6 +4,7 @@
 - **How it showed:** at `repeatable read`, every commit to a table failed while one partition was locked or indexed.
 - **Cause:** a commit with one snapshot locks its tables before that snapshot, so that it sees every migration. `LOCK` includes all partitions.
 - **Fix (partial):** after a lock timeout, `TableLocks` locks the partitions by name and omits those that others have locked. The commit rolls back if it has used an omitted one. `LOCK` on a partition needs a privilege on it, and no other statement takes a lock without a snapshot, so a role with privileges only on the parent still waits.
+- **Sibling:** at every level, a commit of 64 rows failed too, since its prepared statements lock all partitions. After a lock timeout, it now plans each row by itself if a partition is locked (`test_large_commit_ignores_lock_on_other_partition`).
 - **Remainder:** at every level, a delete and a read wait for an `ACCESS EXCLUSIVE` lock on any partition (`test_delete_ignores_lock_on_other_partition`). No fix was tried.
 - **Test:** `CommitIsolationIT.commitsBesideLockedPartition`, `deletesRowWhileOtherPartitionIsIndexed`, `rollsBackAttemptThatUsedSkippedPartition`.
 - **Cost:** at the stricter levels, one catalog query per attempt after a lock timeout. A commit beside a locked partition took 70 to 160 ms on a loaded machine.

@@ -185,21 +185,19 @@ BEGIN
   FOR part IN
     SELECT key_prefix, w.value IS NOT NULL AND t.value_column IS NULL AS is_json,
            CASE WHEN prunes_partitions THEN w.primary_key END AS primary_key,
-           array_agg(DISTINCT w.transaction_index) AS indexes
+           array_agg(DISTINCT w.transaction_index) AS indexes, array_agg(w) AS writes
       FROM unnest(writes) w JOIN fencecache.cached_table t USING (key_prefix) GROUP BY 1, 2, 3
   LOOP
     IF NOT part.is_json THEN
       SELECT * INTO STRICT cached FROM fencecache.cached_table WHERE key_prefix = part.key_prefix;
       statement := format(
-        $sql$SELECT pg_catalog.array_agg(w.transaction_index) FROM %s
-              WHERE CASE WHEN pg_catalog.texteq(w.key_prefix, $2) THEN pg_catalog.record_image_ne(ROW(w.value), ROW((
-                      SELECT coalesce(%s, ''::pg_catalog.bytea) FROM %I.%I t%s WHERE %s))) END$sql$,
-        CASE WHEN prunes_partitions THEN '(SELECT * FROM pg_catalog.unnest($1) WHERE pg_catalog.texteq(primary_key, $3)) w'
-             ELSE 'pg_catalog.unnest($1) w' END,
+        $sql$SELECT pg_catalog.array_agg(w.transaction_index) FROM pg_catalog.unnest($1) w
+              WHERE pg_catalog.record_image_ne(ROW(w.value), ROW((
+                      SELECT coalesce(%s, ''::pg_catalog.bytea) FROM %I.%I t%s WHERE %s)))$sql$,
         coalesce('t.' || quote_ident(cached.value_column), 'NULL'), cached.schema_name, cached.table_name,
-        CASE WHEN prunes_partitions THEN ', (SELECT $3) w (primary_key)' END, fencecache.match_key(cached));
+        CASE WHEN prunes_partitions THEN ', (SELECT $2) w (primary_key)' END, fencecache.match_key(cached));
       PERFORM fencecache.use_role_settings();
-      EXECUTE statement INTO part.indexes USING writes, cached.key_prefix, part.primary_key;
+      EXECUTE statement INTO part.indexes USING part.writes, part.primary_key;
       PERFORM fencecache.use_own_settings();
     END IF;
     inexact_indexes := inexact_indexes || part.indexes;
@@ -256,10 +254,11 @@ DECLARE
   has_permits CONSTANT boolean := EXISTS (SELECT FROM unnest(writes) WHERE permit_number <> -1);
   slotless_prefixes CONSTANT text[] :=
     CASE WHEN cardinality(writes) > 1 THEN fencecache.reserve_lock_slots(key_prefixes) END;
-  -- A statement for one row locks only that row's partition.
-  prunes_partitions CONSTANT boolean := NOT is_shared AND cardinality(writes) < large_write_count
-    AND (cardinality(writes) = 1 OR slotless_prefixes IS NOT NULL
-         OR current_setting('fencecache.was_blocked', true) IS NOT DISTINCT FROM 'true');
+  was_blocked CONSTANT boolean := current_setting('fencecache.was_blocked', true) IS NOT DISTINCT FROM 'true';
+  -- A statement for one row locks only that row's partition, but must be planned for each row.
+  prunes_partitions CONSTANT boolean := NOT is_shared AND CASE
+    WHEN cardinality(writes) >= large_write_count THEN was_blocked AND fencecache.has_locked_partition(key_prefixes)
+    ELSE cardinality(writes) = 1 OR slotless_prefixes IS NOT NULL OR was_blocked END;
   exclusive_prefixes text[];
   has_only_updates boolean := false;
   exclusive_indexes integer[];
@@ -402,7 +401,7 @@ BEGIN
     END IF;
     applied_writes := applied_writes || stage_writes;
     stage_start_id := fencecache.get_next_write_id();
-    stage_ids := CASE WHEN is_ordered AND NOT is_shared AND cardinality(stage_writes) >= large_write_count
+    stage_ids := CASE WHEN is_ordered AND NOT is_shared AND NOT prunes_partitions AND cardinality(stage_writes) >= large_write_count
                       THEN fencecache.apply_large_transaction(stage_writes)
                       ELSE fencecache.apply_writes(stage_writes, is_ordered) END;
     applied_ids := applied_ids || stage_ids;

@@ -55,6 +55,17 @@ BEGIN
   RETURN refused_prefixes;
 END $$;
 
+-- Whether a lock on a partition of the prefixes' tables would block a write to it.
+CREATE OR REPLACE FUNCTION fencecache.has_locked_partition(key_prefixes text[]) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM fencecache.list_locks()
+     WHERE mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
+       AND relation IN (SELECT unnest(fencecache.list_affected_tables(to_regclass(format('%I.%I', schema_name, table_name))))
+                          FROM fencecache.cached_table WHERE key_prefix = ANY (key_prefixes))
+       AND (SELECT relispartition FROM pg_class WHERE oid = relation));
+END $$;
+
 -- Returns the parse trees of the defaults and check constraints that a write to the table can
 -- evaluate, including those of domains. It omits the column defaults of filled_columns.
 CREATE OR REPLACE FUNCTION fencecache.list_expressions(table_id oid, filled_columns name[]) RETURNS text[]
