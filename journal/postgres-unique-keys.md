@@ -17,7 +17,7 @@ SQL deletes a row. A write with an earlier permit then arrives, and its trigger 
 
 Only a release is recorded as an edit, and only a claim is compared. So SQL's inserts add no row, and a key that many rows share never makes appends supersede each other.
 
-The trigger cannot name a column that is newer than its function, so `record_unique_keys` runs a generated query per row. That tripled the cost of a delete, so the function also has the expressions for the plain indexes that `install` found. Both compute the same hash.
+The trigger cannot name a column that is newer than its function, so `record_unique_keys` runs a generated query per row. That makes a delete five times as costly, so the function also has the expressions for the plain indexes that `install` found. Both compute the same hash.
 
 An index's expression runs with the installer's rights here, and with the writer's in PostgreSQL. So it is evaluated only if it uses no user's function or domain, and no object that another role could replace. Hashing the columns that it reads would miss `'A'` and `'a'` under a function like `lower`. It is left out instead, which can cost a retry.
 
@@ -34,3 +34,20 @@ Without a unique index, **only the primary key identifies a row**. Take a table 
 The last two restore the tag. If it was the only one, all three make the same single insert, and differ only in what they read. PostgreSQL reports no reads to a trigger, so any rule either refuses the first or accepts the others. The second is also unsafe between two concurrent SQL transactions, for which the remedy is the same index. `test_postgres_permits.py` has it as an expected failure.
 
 An index counts only if it exists at both the delete and the insert. Before it is created, the trigger would have appended, as in the first case. After it is dropped, the schema itself says that equal rows are distinct, so a write whose permit spans the drop is applied.
+
+## Cost
+
+Backend CPU time in µs per row, before and after, for 2,000 one-row transactions in a loop. PostgreSQL 15 without an origin, the best of 16 runs, and a load average above 100 on 32 cores.
+
+| The table | Insert | Update of another column | Delete | Delete, in one statement |
+|---|---|---|---|---|
+| Installed, with only a primary key | 36, 37 | 29, 30 | 23, 24 | 11, 11 |
+| With a plain unique index | 37, 46 | 30, 32 | 23, 55 | 11, 31 |
+| With one on `lower(email)` | 39, 44 | 30, 32 | 23, 144 | 11, 83 |
+| With one that is newer than `install` | 37, 40 | 30, 63 | 23, 116 | 11, 76 |
+| In a list, with only a primary key | 47, 49 | 53, 57 | 47, 50 | 26, 27 |
+| In a list, with a plain unique index | 49, 59 | 56, 66 | 48, 61 | 26, 38 |
+
+- A partial index takes the same path as one on an expression. A renamed column costs as much as a new index.
+- A connection's first write to a table took 9 ms. It now takes 12 to 13 ms with only a primary key, 15 to 19 ms with a plain index, and 16 to 23 ms with an expression.
+- The cost to a commit through the cache was not measured.
