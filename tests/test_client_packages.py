@@ -48,7 +48,7 @@ def test_python_package(directory: Path, database: Database, cluster: Cluster) -
     database.run_sql("DELETE FROM shop_note")
     run_program(
         source, environment | describe_gateway(cluster), PYTHON, "-m", "pytest", "--tb=short", "tests/test_client.py",
-        "tests/test_session.py")
+        "tests/test_session.py", "tests/test_tls.py")
 
 
 def test_node_package(directory: Path, database: Database, cluster: Cluster) -> None:

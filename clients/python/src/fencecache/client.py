@@ -1,6 +1,7 @@
 """Reads, commits and sessions over redis-py."""
 
 import json
+import ssl
 import threading
 import time
 from collections.abc import Iterable, Sequence
@@ -9,9 +10,11 @@ from decimal import Decimal
 from os import PathLike
 from pathlib import Path
 from typing import Any, cast
+from urllib.parse import urlsplit
 
 import redis
 from redis.backoff import NoBackoff
+from redis.connection import parse_url
 from redis.retry import Retry
 
 from .errors import FenceCacheError, HistoryChangedError, IndeterminateError, OverloadedError, UnavailableError
@@ -66,6 +69,10 @@ class Client:
             "retry_on_error": [redis.ConnectionError],
             "redis_connect_func": run_handshake,
         }
+        if urlsplit(url).scheme == "rediss":
+            # Before version 6, redis-py accepts a certificate for any host, also from the system's authorities.
+            certificate_mode = (options | parse_url(url)).get("ssl_cert_reqs", "required")
+            defaults["ssl_check_hostname"] = certificate_mode not in (None, "none", ssl.CERT_NONE)
         if credential_file is not None:
             defaults["password"] = Path(credential_file).read_text(encoding="utf-8-sig").strip()
         connection, session_connection = (redis.Redis.from_url(url, **defaults | options) for _ in range(2))
