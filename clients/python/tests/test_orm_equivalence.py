@@ -160,6 +160,16 @@ def test_keeps_order_of_embed_with_distinct_on_or_key_alias(shelves: list[Shelf]
     assert list(derive_query(ShelfPage.get(pk=shelves[0].pk).items)) == expected
 
 
+@pytest.mark.parametrize("derive_query", [
+    pytest.param(lambda items: items.values(points=F("score")).distinct(), id="distinct"),
+    pytest.param(lambda items: items.values(points=F("score")).annotate(Count("pk")), id="group_by"),
+])
+def test_sorts_merged_rows_of_embed_by_selected_column(shelves: list[Shelf], derive_query: Any) -> None:
+    expected = list(derive_query(shelves[0].items.filter(score__gt=0).order_by("-score")))
+    assert len(expected) > 1
+    assert list(derive_query(ShelfPage.get(pk=shelves[0].pk).items)) == expected
+
+
 def test_matches_no_row_for_argument_that_field_cannot_parse() -> None:
     assert [KEYED[0].get(shelf=argument) for argument in ["x", object()]] == [[], []]
 

@@ -13,23 +13,25 @@ class RowOrderBy(OrderBy):  # type: ignore[misc]
         return []
 
     def as_sql(self, compiler: Any, connection: Any, **options: Any) -> Any:
-        # A selected column is a Ref instead.
-        if isinstance(self.expression, Col) and can_merge_rows(compiler.query, self.expression.alias):
+        if isinstance(self.expression, Col) and can_merge_values(compiler.query, self.expression):
             return "NULL::integer ASC", []
         return super().as_sql(compiler, connection, **options)
 
 
-def can_merge_rows(query: Any, table_alias: str) -> bool:
-    """Returns whether GROUP BY or DISTINCT lacks the table's primary key. ORDER BY cannot extend DISTINCT ON."""
-    def lacks_primary_key(expressions: Any) -> bool:
-        columns = (expression.source if isinstance(expression, Ref) else expression for expression in expressions)
+def can_merge_values(query: Any, column: Any) -> bool:
+    """Returns whether GROUP BY or DISTINCT can merge unequal values of `column`. DISTINCT ON is not affected."""
+    def lacks_column_and_primary_key(expressions: Any) -> bool:
+        sources = (expression.source if isinstance(expression, Ref) else expression for expression in expressions)
         return not any(
-            isinstance(column, Col) and column.alias == table_alias and column.target.primary_key for column in columns)
+            isinstance(source, Col) and source.alias == column.alias
+            and (source.target.primary_key or source.target == column.target) for source in sources)
 
+    # Django adds the selected columns to GROUP BY.
+    selected = [*query.select, *query.annotation_select.values()]
     return bool(
-        (isinstance(query.group_by, tuple) and lacks_primary_key(query.group_by))
+        (isinstance(query.group_by, tuple) and lacks_column_and_primary_key([*query.group_by, *selected]))
         or (query.distinct and not query.distinct_fields and not query.default_cols
-            and lacks_primary_key([*query.select, *query.annotation_select.values()])))
+            and lacks_column_and_primary_key(selected)))
 
 
 def create_ordering(paths: list[str]) -> list[RowOrderBy]:
