@@ -32,6 +32,20 @@ def compare_view_with_orm(driver_sql):
     except (ImproperlyConfigured, Product.DoesNotExist):
         return "refused"
 """
+FIRST_READ = """
+from django.core.exceptions import ImproperlyConfigured
+from django.db.backends.signals import connection_created
+
+def set_search_path(connection, **_):
+    connection.cursor().execute("SET search_path = tenant")
+
+def read_before_first_statement():
+    connection_created.connect(set_search_path)
+    try:
+        return ProductPage.get(pk=1).number
+    except (ImproperlyConfigured, Product.DoesNotExist):
+        return "refused"
+"""
 
 
 def test_check_refuses_filter_that_is_added_at_compilation(directory: Path, database: Database) -> None:
@@ -59,3 +73,17 @@ def test_view_does_not_return_row_that_search_path_of_driver_hides(
         return None if "Traceback" in result else result
 
     assert wait_until(try_comparison, "a comparison without an error") != "differs"
+
+
+@expect_failure("a hit opens no connection in a process that has not set search_path yet")
+def test_first_read_does_not_return_row_that_search_path_of_receiver_hides(
+    directory: Path, database: Database, cluster: Cluster
+) -> None:
+    release = Release(directory / "release", database, VIEWS + FIRST_READ)
+    release.create_products(database)
+    database.run_sql("CREATE SCHEMA tenant; CREATE TABLE tenant.shop_product (LIKE shop_product)")
+    release.run_action("install")
+    database.serve_table("shop_product", cluster)
+    release.environment |= describe_gateway(cluster)
+
+    assert release.evaluate_expression("read_before_first_statement()") != "8"

@@ -1,6 +1,8 @@
 """A view must not answer for a request whose ORM queries select other rows."""
 
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from typing import Any
 from unittest import mock
 from uuid import uuid4
@@ -8,6 +10,7 @@ from uuid import uuid4
 import pytest
 from django.core.exceptions import ImproperlyConfigured
 from django.db import connection, connections, transaction
+from django.db.backends.signals import connection_created
 from django.db.models import Manager
 from django.test.utils import CaptureQueriesContext, override_settings
 from psycopg import sql
@@ -15,14 +18,15 @@ from shop.cache_views import CategoryListing, ProductBySlug, ProductPage, Seller
 from shop.models import Image, Product
 
 from fencecache.django import open_scope
-from fencecache.django.tenancy import can_change_search_path, find_primary_alias
+from fencecache.django.path_changes import ProcessState, can_change_search_path, record_distinct_statement
+from fencecache.django.tenancy import is_replica
 
 
 @pytest.fixture(name="product", autouse=True)
 def create_product() -> Iterator[Product]:
     with open_scope():
         yield Product.objects.create(slug=str(uuid4()), price=1)
-    find_primary_alias.cache_clear()
+    is_replica.cache_clear()
 
 
 @pytest.fixture(name="cursor")
@@ -32,16 +36,22 @@ def create_tenant_schema() -> Iterator[Any]:
         yield cursor
         cursor.execute("RESET search_path; DROP SCHEMA tenant CASCADE")
     vars(connections["default"]).pop("fencecache_verified_views", None)
+    ProcessState.unambiguous_views = None
+    record_distinct_statement.cache_clear()
 
 
 def filter_default_manager(model: Any, alias: str | None = None, **conditions: Any) -> Any:
+    return mock.patch.dict(vars(model._meta), default_manager=create_manager(model, alias, conditions))
+
+
+def create_manager(model: Any, alias: str | None, conditions: dict[str, Any]) -> Any:
     class FilteringManager(Manager):
         def get_queryset(self) -> Any:
             return super().get_queryset().using(alias).filter(**conditions)
 
     manager = FilteringManager()
     manager.model = model
-    return mock.patch.dict(vars(model._meta), default_manager=manager)
+    return manager
 
 
 def test_refuses_filter_that_a_manager_adds_later(product: Product) -> None:
@@ -67,14 +77,44 @@ def test_refuses_manager_of_other_database_but_not_of_mirror(product: Product) -
             ProductBySlug.get(slug=product.slug)
 
 
-def test_refuses_model_of_other_database_but_not_of_replica(product: Product) -> None:
-    def route_to(read_alias: str, write_alias: str) -> Any:
-        router = mock.Mock(**{"db_for_read.return_value": read_alias, "db_for_write.return_value": write_alias})
-        return override_settings(DATABASE_ROUTERS=[router])
+def test_refuses_managers_that_the_orm_uses_behind_a_reference() -> None:
+    with filter_default_manager(Image, rank=1), pytest.raises(ImproperlyConfigured, match="shop.Image.rank"):
+        CategoryListing.get(category=1)
+    with mock.patch.dict(vars(Product._meta), base_manager=create_manager(Product, None, {"seller": 7})):
+        with pytest.raises(ImproperlyConfigured, match="shop.Product.seller"):
+            CategoryListing.get(category=1)
+    with filter_default_manager(Product, seller=7):
+        assert CategoryListing.get(category=0).items == []
 
-    with route_to("replica", "default"):
+
+@contextmanager
+def route_reads(differences: dict[str, Any], write_alias: str | None) -> Iterator[None]:
+    router = mock.Mock(**{"db_for_read.return_value": "other", "db_for_write.return_value": write_alias})
+    with mock.patch.dict(connections.settings, other=connections.settings["default"] | differences):
+        with override_settings(DATABASE_ROUTERS=[router]):
+            yield
+
+
+@pytest.mark.parametrize(("differences", "write_alias"), [
+    ({"HOST": "replica"}, "default"),
+    ({"NAME": "pgbouncer_replica", "USER": "reader"}, "default"),
+    ({"HOST": "replica", "TEST": {"MIRROR": "default"}}, None),
+    ({}, None),
+])
+def test_accepts_router_to_replica(product: Product, differences: dict[str, Any], write_alias: str | None) -> None:
+    with route_reads(differences, write_alias):
         assert ProductBySlug.get(slug=product.slug) == product
-    with route_to("catalog", "catalog"), pytest.raises(ImproperlyConfigured, match="database='catalog'"):
+
+
+@pytest.mark.parametrize(("differences", "write_alias"), [
+    ({"NAME": "catalog"}, "other"),
+    ({"NAME": "tenant"}, None),
+    ({"HOST": "tenant"}, None),
+    ({"OPTIONS": {"options": "-c search_path=tenant"}}, None),
+    ({"OPTIONS": {"options": "-c search_path=tenant"}}, "default"),
+])
+def test_refuses_router_to_other_database(differences: dict[str, Any], write_alias: str | None) -> None:
+    with route_reads(differences, write_alias), pytest.raises(ImproperlyConfigured, match="database='other'"):
         CategoryListing.get(category=1)
 
 
@@ -142,5 +182,49 @@ def test_refuses_search_path_that_a_backend_sets_for_each_cursor(product: Produc
         return create_cursor(self, name)
 
     with mock.patch.object(backend, "_cursor", create_tenant_cursor):
+        with pytest.raises(ImproperlyConfigured, match="shop_seller"):
+            ProductPage.get(pk=product.pk)
+
+
+def test_refuses_search_path_that_a_receiver_sets_for_new_connection(product: Product, cursor: Any) -> None:
+    search_path = "public"
+
+    def set_search_path(connection: Any, **_: Any) -> None:
+        connection.cursor().execute(f"SET search_path = {search_path}")
+
+    def read_on_closed_connection() -> None:
+        nonlocal search_path
+        connection.ensure_connection()
+        ProductPage.get(pk=product.pk)
+        ProductBySlug.get(slug=product.slug)
+        connection.close()
+        # No other schema has this view's table.
+        assert ProductBySlug.get(slug=product.slug) == product
+        assert connection.connection is None
+        search_path = "tenant, public"
+        try:
+            with pytest.raises(ImproperlyConfigured, match="shop_seller"):
+                ProductPage.get(pk=product.pk)
+        finally:
+            connection.close()
+
+    connection_created.connect(set_search_path)
+    try:
+        with ThreadPoolExecutor() as executor:
+            executor.submit(read_on_closed_connection).result()
+    finally:
+        connection_created.disconnect(set_search_path)
+
+
+def test_refuses_search_path_that_an_execute_wrapper_sets(product: Product, cursor: Any) -> None:
+    search_path = "public"
+
+    def set_search_path(execute: Any, statement: Any, parameters: Any, is_many: bool, context: Any) -> Any:
+        execute(f"SET search_path = {search_path}", None, False, context)
+        return execute(statement, parameters, is_many, context)
+
+    with connection.execute_wrapper(set_search_path):
+        assert Product.objects.get(pk=product.pk) == ProductPage.get(pk=product.pk)
+        search_path = "tenant, public"
         with pytest.raises(ImproperlyConfigured, match="shop_seller"):
             ProductPage.get(pk=product.pk)

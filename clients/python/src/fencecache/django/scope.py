@@ -19,6 +19,7 @@ from ..client import Client, Session
 from ..errors import HistoryChangedError, InvalidTokenError
 from ..writes import Command
 from .conf import get_settings, get_shared_client
+from .path_changes import set_verified_views
 from .statements import observe_connection
 
 # After this time, the staleness bound alone makes every read reflect a commit.
@@ -95,15 +96,17 @@ class Scope:
 
     def record_write(self) -> None:
         """Makes later reads reflect a write that Django's connection has not shown, such as another service's."""
-        self._record_own_write()
-        self.report_write_to_parents()
+        self.record_connection_write(connections[get_settings().database])
+
+    def record_connection_write(self, connection: Any) -> None:
+        for scope in self, *self.possible_parents:
+            scope._record_own_write(connection)
 
     def report_write_to_parents(self) -> None:
         for scope in self.possible_parents:
-            scope._record_own_write()
+            scope._record_own_write(connections[get_settings().database])
 
-    def _record_own_write(self) -> None:
-        connection = connections[get_settings().database]
+    def _record_own_write(self, connection: Any) -> None:
         with self._lock:
             self.has_written = True
             if has_transaction(connection):
@@ -186,9 +189,9 @@ def check_middleware_order() -> None:
 
 
 def record_statement(connection: Any) -> None:
+    """Counts every alias, because the settings do not tell which ones lead to the cached database."""
     for scope in list_affected_scopes():
-        if connection.alias == get_settings().database:
-            scope.record_write()
+        scope.record_connection_write(connection)
 
 
 def record_database_read() -> None:
@@ -239,6 +242,9 @@ def get_client() -> Client:
 def observe_new_connection(connection: Any, **_: Any) -> None:
     if connection.vendor == "postgresql":
         observe_connection(connection, record_statement)
+        set_verified_views(connection, None)
 
 
 connection_created.connect(observe_new_connection)
+# It must precede the application's receivers to observe their statements.
+connection_created.receivers.insert(0, connection_created.receivers.pop())

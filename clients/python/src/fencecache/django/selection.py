@@ -74,12 +74,14 @@ class Selection:
         self._named_fields = {column.model_field for column in self.key_columns}.union(
             *map(list_compared_fields, self.create_query({}).query.where.leaves()))
 
-    def check_orm_context(self) -> None:
-        """Raises if the routers or default managers now select other rows than this selection has."""
+    def check_orm_context(self, is_reference: bool = False) -> None:
+        """Raises if the routers or managers now select other rows than this selection has."""
         check_router(self.model, self._alias)
-        check_manager(self.model, self._alias, self._named_fields)
+        # The ORM follows a foreign key with the base manager.
+        manager = self.model._base_manager if is_reference else self.model._default_manager
+        check_manager(manager, self._alias, self._named_fields)
         for _, view in self._references:
-            check_router(view.model, self._alias)
+            view.get_selection().check_orm_context(is_reference=True)
         for embed in self._embeds:
             embed.check_orm_context()
 

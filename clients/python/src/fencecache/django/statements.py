@@ -1,10 +1,12 @@
-"""Reports the statements of Django's cursors that may have written."""
+"""Reports the statements of Django's cursors that may have written, or may have changed search_path."""
 
 import re
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import cache
 from typing import Any
+
+from .path_changes import observe_search_path
 
 WriteListener = Callable[[Any], None]
 
@@ -56,5 +58,15 @@ def create_cursor_class(base_class: Any, driver_class: Any, listener: WriteListe
 
         return enter_method if name == "copy" else call_method
 
+    # Django calls this inside all execute wrappers, so it also gets the statements that they add.
+    def execute_statement(cursor: Any, sql: Any, parameters: Any, *arguments: Any) -> Any:
+        observe_search_path(cursor, sql, parameters)
+        return base_class._execute(cursor, sql, parameters, *arguments)
+
+    def execute_batch(cursor: Any, sql: Any, parameters: Any, *arguments: Any) -> Any:
+        observe_search_path(cursor, sql, parameters)
+        return base_class._executemany(cursor, sql, parameters, *arguments)
+
     methods = {name: create_method(name) for name in WRITING_METHODS if hasattr(driver_class, name)}
+    methods |= {"_execute": execute_statement, "_executemany": execute_batch}
     return type(base_class.__name__, (base_class,), methods)

@@ -4,28 +4,19 @@ Routers, managers and `search_path` can depend on the request, so each read chec
 """
 
 import re
-from collections.abc import Callable
 from functools import cache
 from typing import Any
 
 from django.core.exceptions import ImproperlyConfigured
 from django.db import connections, router
 from django.db.backends.base.base import BaseDatabaseWrapper
-from django.db.backends.signals import connection_created
 from django.db.models import Expression, Manager
 from django.db.models.expressions import Col
 from django.db.models.sql import Query
 
+from .path_changes import ProcessState, get_verified_views, set_verified_views
 from .scope import has_transaction
 
-# These search lower-case text, and start with a literal for speed. The role decides "$user" in the path.
-SEARCH_PATH_CHANGES = [
-    re.compile("search_path"),
-    # Any call, unless a literal names another setting.
-    re.compile(r"set_config(?!\s*\(\s*'(?!role'|session_authorization')[\w.]+'\s*,)"),
-    # In the ORM's UPDATE, a quoted table precedes SET.
-    re.compile(r"""set(?<!" set)\s+((session|local)\s+)?"?(role|schema|session(\s+|_)authorization)\b"""),
-]
 # Unlike LIST_OTHER_TABLES, this needs no grant.
 LIST_AMBIGUOUS_TABLES = """
     SELECT name FROM unnest(%s::text[]) name WHERE 1 <> (
@@ -43,27 +34,35 @@ LIST_OTHER_TABLES = """
 
 def check_router(model: Any, alias: str) -> None:
     read_alias = router.db_for_read(model)
-    if read_alias != alias and find_primary_alias(model, read_alias) != alias:
+    if read_alias != alias and not is_replica(model, read_alias, alias):
         raise ImproperlyConfigured(
-            f"a router sends model={model._meta.label} to database={read_alias!r}, "
-            f'but views read FENCECACHE["DATABASE"]={alias!r}')
+            f"a router sends model={model._meta.label} to database={read_alias!r}, but views read "
+            f'FENCECACHE["DATABASE"]={alias!r}; for a replica, set its TEST["MIRROR"] to {alias!r}')
 
 
 @cache
-def find_primary_alias(model: Any, read_alias: str) -> str:
-    """Returns the primary of `read_alias`. It is cached because a router can take the call for a write."""
-    return str(router.db_for_write(model))
+def is_replica(model: Any, read_alias: str, alias: str) -> bool:
+    """Returns whether `read_alias` has the rows of `alias`. It is cached because a router can count it as a write."""
+    replica, primary = connections.settings[read_alias], connections.settings[alias]
+    if replica["TEST"]["MIRROR"] == alias:
+        return True
+    if get_configured_search_paths(replica) != get_configured_search_paths(primary):
+        return False
+    if all(replica[name] == primary[name] for name in ("HOST", "PORT", "NAME", "USER", "OPTIONS")):
+        return True
+    # Unless a router names the primary, Django saves an instance to the database that it came from.
+    write_aliases = (each.db_for_write(model) for each in router.routers if hasattr(each, "db_for_write"))
+    return next(filter(None, write_aliases), None) == alias
 
 
-def check_manager(model: Any, alias: str, named_fields: set[Any]) -> None:
-    """Requires that the default manager now reads the database `alias`, and filters only by `named_fields`."""
-    manager = model._default_manager
+def check_manager(manager: Any, alias: str, named_fields: set[Any]) -> None:
+    """Requires that `manager` now reads the database `alias`, and filters only by `named_fields`."""
     if type(manager).get_queryset is Manager.get_queryset and manager._db is None:
         return
     query = manager.get_queryset()
     if query._db not in (None, alias) and connections.settings[query._db]["TEST"]["MIRROR"] != alias:
         raise ImproperlyConfigured(
-            f"the default manager of model={model._meta.label} uses database={query._db!r}, but views read "
+            f"manager={manager} uses database={query._db!r}, but views read "
             f'FENCECACHE["DATABASE"]={alias!r}; for a replica, set its TEST["MIRROR"] to {alias!r}')
     sql_query = query.query
     if type(sql_query).get_compiler is not Query.get_compiler:
@@ -73,7 +72,7 @@ def check_manager(model: Any, alias: str, named_fields: set[Any]) -> None:
         fields = list_compared_fields(condition)
         if not fields or not fields <= named_fields:
             raise ImproperlyConfigured(
-                f"the default manager of model={model._meta.label} filters rows by "
+                f"manager={manager} filters rows by "
                 f"{sorted(map(str, fields)) or type(condition).__name__}; repeat that condition in `where`, "
                 "or add its field to `key` if it depends on the request")
 
@@ -83,25 +82,41 @@ def list_compared_fields(condition: Any) -> set[Any]:
     return {part.target for part in parts if isinstance(part, Col)}
 
 
-def get_configured_search_paths(connection: Any) -> list[str]:
-    return re.findall(r"search_path=((?:\\.|\S)*)", connection.settings_dict["OPTIONS"].get("options", ""))
+def get_configured_search_paths(database_settings: dict[str, Any]) -> list[str]:
+    return re.findall(r"search_path=((?:\\.|\S)*)", database_settings["OPTIONS"].get("options", ""))
 
 
 def check_search_path(connection: Any, view_name: str, table_names: list[str]) -> None:
-    """Runs a query only if the connection can have left the search_path with which it was opened."""
-    verified_names = getattr(connection, "fencecache_verified_views", None)
+    if not needs_search_path_check(connection, view_name):
+        return
+    # A new statement replaces this set, and so discards this check's result.
+    unambiguous_views = ProcessState.unambiguous_views
+    with connection.cursor() as cursor:
+        cursor.execute(LIST_AMBIGUOUS_TABLES, [table_names])
+        ambiguous_names = [name for name, in cursor.fetchall()]
+    if ambiguous_names:
+        if unambiguous_views is not None:
+            unambiguous_views.discard(view_name)
+        require_installed_tables(connection, view_name, ambiguous_names)
+    elif unambiguous_views is not None:
+        unambiguous_views.add(view_name)
+    # The end of a transaction can restore another path.
+    if not has_transaction(connection):
+        set_verified_views(connection, {view_name, *(get_verified_views(connection) or ())})
+
+
+def needs_search_path_check(connection: Any, view_name: str) -> bool:
     # Such a backend can set the path just before a statement.
     if type(connection)._cursor is not BaseDatabaseWrapper._cursor:
-        verified_names = set()
-    if verified_names is not None and view_name not in verified_names:
-        with connection.cursor() as cursor:
-            cursor.execute(LIST_AMBIGUOUS_TABLES, [table_names])
-            ambiguous_names = [name for name, in cursor.fetchall()]
-        if ambiguous_names:
-            require_installed_tables(connection, view_name, ambiguous_names)
-        # The end of a transaction can restore another path.
-        if not has_transaction(connection):
-            verified_names.add(view_name)
+        return True
+    if ProcessState.unambiguous_views is None:
+        return False
+    verified_views = get_verified_views(connection)
+    if verified_views is not None and view_name not in verified_views:
+        return True
+    # A receiver of connection_created, a pool or an execute wrapper can select the path of the ORM's next statement.
+    is_path_unknown = verified_views is None or bool(connection.execute_wrappers)
+    return is_path_unknown and view_name not in ProcessState.unambiguous_views
 
 
 def require_installed_tables(connection: Any, view_name: str, table_names: list[str]) -> None:
@@ -110,23 +125,3 @@ def require_installed_tables(connection: Any, view_name: str, table_names: list[
         if other_names := [name for name, in cursor.fetchall()]:
             raise ImproperlyConfigured(
                 f"view={view_name} is not installed on the tables={other_names} that the current search_path selects")
-
-
-def can_change_search_path(lower_case_sql: str) -> bool:
-    return any(pattern.search(lower_case_sql) for pattern in SEARCH_PATH_CHANGES)
-
-
-def observe_search_path(execute: Callable[..., Any], sql: Any, parameters: Any, is_many: bool, context: Any) -> Any:
-    text = sql.as_string(context["cursor"].cursor) if hasattr(sql, "as_string") else sql
-    if isinstance(text, str) and can_change_search_path(text.lower()):
-        context["connection"].fencecache_verified_views = set()
-    return execute(sql, parameters, is_many, context)
-
-
-def observe_new_connection(connection: Any, **_: Any) -> None:
-    # execute_wrapper() removes the last element when its block ends.
-    if observe_search_path not in connection.execute_wrappers:
-        connection.execute_wrappers.insert(0, observe_search_path)
-
-
-connection_created.connect(observe_new_connection)

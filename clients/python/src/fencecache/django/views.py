@@ -33,7 +33,7 @@ def compute_digest(value: Any) -> str:
 
 def get_deployment_suffix() -> str:
     """Returns the text after the digest in installed names, which identifies a configured search_path."""
-    search_paths = get_configured_search_paths(connections[get_settings().database])
+    search_paths = get_configured_search_paths(connections[get_settings().database].settings_dict)
     return f"-{compute_digest(search_paths)}" if search_paths else ""
 
 
