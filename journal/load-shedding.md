@@ -120,6 +120,23 @@ A report alone refuses nothing, because a batch job also keeps a node busy. Hold
 | Count held reads as awaiting replies | Failed on real processes. The scheduler then started no new read, and refused them as a saturated event loop. |
 | Leave a held read with its node | Failed with cold nodes. Reads timed out while another copy was idle, so they now move. |
 
+One run each, on 16 CPUs of a shared machine. The machine was busier during the first. Shares above 100% mean that the measurement of the capacity, with a fixed concurrency, is a low estimate.
+
+| Load | Answered before | After | Failed reads 5 to 10 s after the overload, before | After |
+|---|---|---|---|---|
+| 2 times the capacity | 22% | 115% | 41,183 | 0 |
+| 10 times | 17% | 117% | 7,937 | 0 |
+| 2 times, with six nodes and values of 2 KiB | | 117% | | 0 |
+
+While other processes took a third of the nodes' CPU and starved the clients, earlier builds of the fix answered only 25% to 64% at ten times the capacity. A node that was stopped for 1 s, and clients that were stopped for 1.5 s, failed no read at a fixed concurrency.
+
+**The cost of a hit,** in CPU µs per key from `bench operations --value-bytes 1024`. These are the medians and ranges of five runs on the same shared machine, whose noise is as large as the differences.
+
+| Call | Client before | After | Node before | After |
+|---|---|---|---|---|
+| `getAsync` | 3.6 (3.4-4.5) | 3.8 (3.5-4.2) | 1.4 (1.1-1.5) | 1.6 (1.5-1.9) |
+| `getAllAsync` | 3.0 (2.4-3.4) | 3.2 (3.1-3.3) | 1.7 (1.2-1.8) | 1.7 (1.6-2.1) |
+
 **What remains.** The first 1.4 s of an overload are late instead of refused. The window applies only after the first reports, so one burst can still fill a node's socket. Values above 32 KiB have their own connection and no window. A node whose network link is saturated looks like a slower path, and reports nothing.
 
 **The limiter's tests.** `NodeBacklogTest` has each scenario of the deleted `ConcurrencyLimiterTest`, with the same bounds, on the real client instead of a model. Its capacity is a fifth of the model's, so the concurrencies are too. The scenario that expected wrong refusals is `OverloadTest.answersEveryReadWhileLatencyRisesSteadily`, which expects none.
