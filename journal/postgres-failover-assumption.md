@@ -39,7 +39,7 @@ One case remains. Replication stalls, a session reads a key of an unreplicated r
 
 The first draft served the later timeline. That loses the commits of a reverted failover when the abandoned server restarts. Refusing both always would stop a manual failover whose old primary comes back. So both are refused, unless an operator has confirmed the later one since it started.
 
-A purely stateless check returned to the old primary when its successor restarted. An origin therefore remembers, in memory, the servers that it has seen replaced by one that accepted writes. A new confirmation or a restart ends that.
+A purely stateless check returned to the old primary when its successor restarted. An origin therefore remembers, in memory, the servers that it has seen replaced by one that accepted writes. [Terms](postgres-terms.md) have since replaced that record.
 
 ## Event triggers
 

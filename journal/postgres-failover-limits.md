@@ -14,7 +14,7 @@ Narrowed: a primary that was [made read-only](bugs/read-only-primary-answered-pr
 
 An origin that never saw the successor has seen only a primary's restart. Storing the observation would help only origins that made it, and an origin may come back with an empty disk. Asking the other origins makes reads depend on them, or proves nothing while they are cut off.
 
-Narrowed: an origin that did see the successor [remembers it](bugs/replaced-primary-served-after-restart.md) across the old server's restart. Its own restart still forgets it.
+Narrowed by [terms](postgres-terms.md): an origin that has seen the successor stores that in the replaced server at its first poll of it. Two cases remain. Every origin that saw the successor has restarted, or cannot reach the server. Or another origin or a command reaches the server before that poll. Waiting for the other origins would delay each reboot's recovery by a timeout, and still prove nothing.
 
 ## A failover promotes a standby that lacks commits
 

@@ -8,3 +8,4 @@
 - **Rejected:** a timeline's start LSN is in its history file, which the role cannot read. `installed_at` would add a table lock to the status query.
 - **Test:** `ObservationsTest.remembersReplacedServerWhenOtherServerIsConfirmed`, `ReplacedPrimaryIT.changesLineageAtConfirmationAndPassesItToPromotedCopy`.
 - **Cost:** a standby that is promoted onto a replaced timeline's number before it has received the confirmation can need its own `confirm_primary()`.
+- **Superseded:** [terms](../postgres-terms.md) replace this fix. `ObservationsTest` and `TermSimulationTest` have its scenarios.

@@ -7,3 +7,4 @@
 - **Found in review:** after a restore, the next promotion reused a remembered timeline number and was refused. A confirmation now also covers later timelines.
 - **Test:** `ReplacedPrimaryIT.refusesReplacedPrimaryAfterItsRestartUntilItIsConfirmed`, `ObservationsTest`.
 - **Cost:** reverting a failover without a promotion, or restoring a backup of the earlier timeline, needs `confirm_primary()` with `fenced` too.
+- **Superseded:** [terms](../postgres-terms.md) replace this fix. `ObservationsTest` and `TermSimulationTest` have its scenarios.

@@ -2,9 +2,11 @@ package dev.fencecache.postgres;
 
 import static dev.fencecache.postgres.TestOrigin.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.failover.FailoverMode;
+import dev.fencecache.postgres.failover.PrimaryLocator;
 import dev.fencecache.postgres.failover.PrimaryStatus;
 import dev.fencecache.postgres.failover.Problem;
 import dev.fencecache.postgres.jdbc.Sql;
@@ -13,7 +15,9 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -64,19 +68,68 @@ class ReplacedPrimaryIT extends PostgresFixture {
   }
 
   @Test
-  void changesLineageAtConfirmationAndPassesItToPromotedCopy() throws IOException, SQLException {
-    String originalId = fetchLineageId(server);
-    server.runSql(CONFIRM_SQL);
-    String confirmedId = fetchLineageId(server);
+  void refusesServerInWhichOtherOriginHasStoredSuccessor() throws IOException {
+    // It lists no other server, so it never sees the successor.
+    TestOrigin origin = startPrimaryOrigin();
     LocalServer standby = startStandby();
-    standby.runSql("SELECT pg_promote()");
+    TestOrigin witness =
+        startOrigin(
+            "replica-1",
+            Mode.REPLICA,
+            List.of(createInstance(PRIMARY_ID, server), createInstance("replica-1", standby)));
+    server.stop();
+    try {
+      standby.runSql("SELECT pg_promote()");
+      waitUntil(witness::canProbe);
+      standby.stop();
+    } finally {
+      server.start();
+    }
+    waitUntil(() -> origin.hasProblem(Problem.REPLACED));
 
-    assertThat(fetchLineageId(standby)).isEqualTo(confirmedId).isNotEqualTo(originalId);
+    var locator =
+        new PrimaryLocator(
+            List.of(createInstance(PRIMARY_ID, server)), null, _ -> Optional.empty());
+    assertThatThrownBy(locator::findPrimary).hasMessageContaining("was replaced by");
+    server.runSql(CONFIRM_SQL);
+    assertThat(locator.findPrimary().nodeId()).isEqualTo(PRIMARY_ID);
+    waitUntil(origin::canProbe);
   }
 
-  private static String fetchLineageId(LocalServer primary) throws SQLException {
+  @Test
+  void startsTermAtPromotionAndConfirmationButNotAtRestart() throws IOException {
+    LocalServer first = startStandby();
+    LocalServer second = startStandby();
+    var termNumbers = new ArrayList<>(List.of(fetchStatus(server).term().number()));
+    for (LocalServer standby : List.of(first, second)) {
+      standby.runSql("SELECT pg_promote()");
+      assertThat(fetchStatus(standby).term().number()).isGreaterThan(termNumbers.getFirst());
+      standby.runSql("SELECT fencecache.accept_timeline()");
+      termNumbers.add(fetchStatus(standby).term().number());
+    }
+    server.runSql(CONFIRM_SQL);
+    termNumbers.add(fetchStatus(server).term().number());
+    first.stop();
+    first.start();
+    first.runSql("SELECT fencecache.accept_timeline()");
+
+    assertThat(termNumbers).isSorted().doesNotHaveDuplicates();
+    assertThat(fetchStatus(first).term().number()).isEqualTo(termNumbers.get(1));
+  }
+
+  @Test
+  void confirmsServerWhoseSuccessorHasLaterClock() {
+    server.runSql("UPDATE fencecache.history SET successor_term = term_base + 3600e6", CONFIRM_SQL);
+
+    PrimaryStatus status = fetchStatus(server);
+    assertThat(status.term().number()).isGreaterThan(status.storedSuccessor().termNumber());
+  }
+
+  private static PrimaryStatus fetchStatus(LocalServer primary) {
     try (Connection session = DriverManager.getConnection(primary.getUrl())) {
-      return PrimaryStatus.decodeRow(Sql.queryRow(session, PrimaryStatus.QUERY)).lineageId();
+      return PrimaryStatus.decodeRow(Sql.queryRow(session, PrimaryStatus.QUERY));
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
     }
   }
 

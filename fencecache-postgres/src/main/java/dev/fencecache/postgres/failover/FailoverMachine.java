@@ -122,7 +122,7 @@ public final class FailoverMachine {
         firstRoundNanos = clock.readNanos();
       }
       primary = status;
-      observations.recordConfirmation(instance.nodeId(), status);
+      observations.recordTerm(instance.nodeId(), status.term());
     }
   }
 
@@ -168,11 +168,13 @@ public final class FailoverMachine {
         decision = otherDecision;
       }
     }
-    String successorId = observations.findSuccessorId(primary);
-    if (successorId != null) {
+    Successor successor = observations.findSuccessor(primary);
+    if (successor != null) {
       return Decision.ofRefusal(
           Problem.REPLACED,
-          describeInstance(instance) + " was replaced by the server of node_id=" + successorId);
+          describeInstance(instance)
+              + " was replaced by the server of node_id="
+              + successor.nodeId());
     }
     return decision.state == State.PRIMARY && hasEndpoint()
         ? checkEndpoint(primary, calledAtNanos)

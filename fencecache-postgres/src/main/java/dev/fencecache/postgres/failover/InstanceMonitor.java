@@ -17,12 +17,17 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Polls every listed instance, and adds the results to the {@link Observations}. Confined to the
- * event loop, except for {@link #removeListener} and {@link #close}.
+ * Polls every listed instance, and adds the results to the {@link Observations}. It stores the
+ * {@link Successor} in a replaced server, for the origins and commands that have not seen it.
+ * Confined to the event loop, except for {@link #removeListener} and {@link #close}.
  */
 public final class InstanceMonitor implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(InstanceMonitor.class);
+
   static final Duration POLL_INTERVAL = Duration.ofMillis(200);
   static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
@@ -154,6 +159,7 @@ public final class InstanceMonitor implements AutoCloseable {
     private long replacedNanos = startedAt.nanos();
     private boolean isPolling;
     private boolean isRequested;
+    private boolean isStoringSuccessor;
     private volatile boolean hasLoadedReplicas;
 
     Poller(Instance instance) {
@@ -218,6 +224,30 @@ public final class InstanceMonitor implements AutoCloseable {
       }
     }
 
+    /** After a failure, the next poll tries again. */
+    private void storeSuccessor(PrimaryStatus primary) {
+      Term term = primary.term();
+      Successor successor = observations.findSuccessorToStore(primary);
+      if (term == null
+          || successor == null
+          || isStoringSuccessor
+          || !observations.isListed(instance)) {
+        return;
+      }
+      isStoringSuccessor = true;
+      executor.submitTask(
+          connection -> {
+            successor.store(connection, term, primary.storedSuccessor());
+            return successor;
+          },
+          _ -> isStoringSuccessor = false,
+          exception -> {
+            isStoringSuccessor = false;
+            LOGGER.debug(
+                "Storing successor={} in instance={} failed", successor, instance.url(), exception);
+          });
+    }
+
     private void finishPoll(Observation observation) {
       Observation previous = observations.findObservation(instance.nodeId());
       ServerStatus previousStatus = observations.findLastStatus(instance.nodeId());
@@ -228,6 +258,9 @@ public final class InstanceMonitor implements AutoCloseable {
         replacedNanos = previous.startedAt().nanos();
       }
       observations.addObservation(instance, observation);
+      if (observation instanceof Reply reply && reply.primary() != null) {
+        storeSuccessor(reply.primary());
+      }
       isPolling = false;
       listeners.forEach(listener -> listener.onObservation(instance, observation, replacedNanos));
       if (isRequested) {

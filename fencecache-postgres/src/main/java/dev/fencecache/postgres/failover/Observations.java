@@ -4,7 +4,6 @@ import dev.fencecache.postgres.failover.Observation.Reply;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,32 +12,28 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one origin has observed of the listed instances since it started. It does no I/O, and
- * nothing of it is stored. Confined to the event loop.
+ * What one origin has observed of the listed instances since it started. It does no I/O. Confined
+ * to the event loop.
+ *
+ * <p>A server is replaced exactly if a higher {@link Term} was observed or is stored in it. The
+ * order of the observations does not matter.
  */
 public final class Observations {
-  private static final int MAX_REPLACED_TERM_COUNT = 64;
-
   /** Those of the file, without the replicas that a later member list has lacked. */
   private List<Instance> instances;
 
   private final Set<String> removedIds = new TreeSet<>();
+  private final Set<Successor> removedSuccessors = new HashSet<>();
   private ReplicaList latestReplicas = new ReplicaList(-1, Set.of());
   private final Map<String, Observation> lastObservations = new HashMap<>();
   private final Map<String, Reply> lastReplies = new HashMap<>();
   private final Map<String, SenderAttribution> attributionsByNodeId = new HashMap<>();
 
-  /** Maps a {@link PrimaryStatus#getTermId} to the node whose server accepted writes after it. */
-  private final LinkedHashMap<String, String> successorIdsByTermId = new LinkedHashMap<>();
+  /** By database identity, the highest term number that each node's servers have had. */
+  private final Map<String, Map<String, Long>> termNumbersByIdentity = new HashMap<>();
 
-  /** The same by {@link PrimaryStatus#getTimelineId}, until a server on it is confirmed again. */
-  private final Map<PrimaryStatus.TimelineId, String> successorIdsByTimelineId = new HashMap<>();
-
-  /** The same by {@link PrimaryStatus#getBranchId}. No confirmation removes an entry. */
-  private final Map<PrimaryStatus.BranchId, String> successorIdsByBranchId = new HashMap<>();
-
-  /** The branches of all observed primaries, including those whose URL now has another server. */
-  private final Set<PrimaryStatus.BranchId> observedBranchIds = new HashSet<>();
+  /** The last reply of each node that had a term. */
+  private final Map<String, PrimaryStatus> lastPrimaries = new HashMap<>();
 
   /** The first of {@code instances} is that of the primary group, which cannot be removed. */
   public Observations(List<Instance> instances) {
@@ -92,12 +87,8 @@ public final class Observations {
     }
     lastObservations.put(instance.nodeId(), observation);
     if (observation instanceof Reply reply) {
-      if (reply.primary() != null) {
-        observedBranchIds.add(reply.primary().getBranchId());
-        recordConfirmation(instance.nodeId(), reply.primary());
-      }
       if (instance.isPromotable() && !reply.status().isStandby() && !reply.needsConfirmation()) {
-        recordReplacedTerms(instance.nodeId(), reply.status());
+        recordWritableServer(instance.nodeId(), reply);
       }
       lastReplies.put(instance.nodeId(), reply);
       getAttribution(instance).onSenders(reply);
@@ -157,28 +148,38 @@ public final class Observations {
     return primaryId != null && !primaryId.equals(nodeId) && findStatus(primaryId) != null;
   }
 
-  /** Returns the node whose server has replaced {@code primary}, even if that is now silent. */
-  @Nullable String findSuccessorId(PrimaryStatus primary) {
-    String successorId = successorIdsByTermId.get(primary.getTermId());
-    if (successorId != null || !primary.confirmationTime().isEmpty()) {
-      return successorId;
+  /** Returns the server that has replaced {@code primary}, even if that is now silent. */
+  @Nullable Successor findSuccessor(PrimaryStatus primary) {
+    Term term = primary.term();
+    if (term == null) {
+      return null;
     }
-    successorId = successorIdsByTimelineId.get(primary.getTimelineId());
-    return successorId == null ? successorIdsByBranchId.get(primary.getBranchId()) : successorId;
+    Successor latest =
+        isRemoved(primary.storedSuccessor()) ? Successor.NONE : primary.storedSuccessor();
+    for (var entry :
+        termNumbersByIdentity.getOrDefault(term.databaseIdentity(), Map.of()).entrySet()) {
+      if (entry.getValue() > latest.termNumber()) {
+        latest = new Successor(entry.getKey(), entry.getValue());
+      }
+    }
+    return latest.termNumber() > getLatestTermNumber(primary.startTime(), term) ? latest : null;
   }
 
-  /**
-   * Makes a confirmation that followed a replacement outlast the server's next restart. It also
-   * covers later timelines, whose numbers the next promotions can reuse. The servers that were
-   * replaced on them lack this confirmation, so {@link #successorIdsByBranchId} still has them.
-   */
-  void recordConfirmation(String nodeId, PrimaryStatus primary) {
-    if (!primary.confirmationTime().isEmpty() && findSuccessorId(primary) == null) {
-      successorIdsByTimelineId
-          .keySet()
-          .removeIf(
-              id -> id.systemId() == primary.systemId() && id.timeline() >= primary.timeline());
-      recordRevertedBranches(nodeId, primary);
+  /** Returns the successor to store in {@code primary}, or null if the stored one is right. */
+  @Nullable Successor findSuccessorToStore(PrimaryStatus primary) {
+    Successor stored = primary.storedSuccessor();
+    Successor successor = findSuccessor(primary);
+    if (successor == null) {
+      return isRemoved(stored) ? Successor.NONE : null;
+    }
+    return successor.equals(stored) ? null : successor;
+  }
+
+  void recordTerm(String nodeId, @Nullable Term term) {
+    if (term != null) {
+      termNumbersByIdentity
+          .computeIfAbsent(term.databaseIdentity(), _ -> new HashMap<>())
+          .merge(nodeId, term.number(), Math::max);
     }
   }
 
@@ -204,48 +205,56 @@ public final class Observations {
     lastReplies.remove(nodeId);
     attributionsByNodeId.remove(nodeId);
     attributionsByNodeId.values().forEach(each -> each.forgetStandby(nodeId, receiver));
-    successorIdsByTermId.values().removeIf(nodeId::equals);
-    successorIdsByTimelineId.values().removeIf(nodeId::equals);
-    successorIdsByBranchId.values().removeIf(nodeId::equals);
+    lastPrimaries.remove(nodeId);
+    for (Map<String, Long> termNumbers : termNumbersByIdentity.values()) {
+      Long termNumber = termNumbers.remove(nodeId);
+      if (termNumber != null) {
+        removedSuccessors.add(new Successor(nodeId, termNumber));
+      }
+    }
   }
 
   private ServerStatus getLastStatus(String nodeId) {
     return Objects.requireNonNull(findLastStatus(nodeId));
   }
 
-  /**
-   * Records {@code confirmed} as the successor of the primaries on later timelines that lack its
-   * confirmation. One that still answers is a second primary, which the operator can yet keep.
-   */
-  private void recordRevertedBranches(String successorId, PrimaryStatus confirmed) {
-    for (PrimaryStatus.BranchId branchId : observedBranchIds) {
-      if (branchId.timelineId().systemId() == confirmed.systemId()
-          && branchId.timelineId().timeline() > confirmed.timeline()
-          && !branchId.lineageId().equals(confirmed.lineageId())
-          && !hasRespondingPrimary(branchId)) {
-        successorIdsByBranchId.putIfAbsent(branchId, successorId);
+  /** A poll can show a running server's confirmation before its next round does. */
+  private long getLatestTermNumber(String startTime, Term term) {
+    long number = term.number();
+    for (PrimaryStatus polled : lastPrimaries.values()) {
+      Term polledTerm = polled.term();
+      if (polledTerm != null
+          && polled.startTime().equals(startTime)
+          && polledTerm.databaseIdentity().equals(term.databaseIdentity())) {
+        number = Math.max(number, polledTerm.number());
       }
     }
+    return number;
   }
 
-  private boolean hasRespondingPrimary(PrimaryStatus.BranchId branchId) {
-    return lastObservations.values().stream()
-        .map(observation -> observation instanceof Reply reply ? reply.primary() : null)
-        .anyMatch(primary -> primary != null && primary.getBranchId().equals(branchId));
+  /** If a later member list has reused the id, only the term identifies the removed server. */
+  private boolean isRemoved(Successor successor) {
+    return removedSuccessors.contains(successor)
+        || (removedIds.contains(successor.nodeId())
+            && !latestReplicas.nodeIds().contains(successor.nodeId()));
   }
 
-  /** This includes the previous server at the successor's own URL, as with a writer endpoint. */
-  private void recordReplacedTerms(String successorId, ServerStatus successor) {
-    for (Reply reply : lastReplies.values()) {
-      PrimaryStatus primary = reply.primary();
-      if (primary != null && successor.hasLaterTimeline(primary)) {
-        successorIdsByTermId.put(primary.getTermId(), successorId);
-        successorIdsByTimelineId.put(primary.getTimelineId(), successorId);
-        successorIdsByBranchId.put(primary.getBranchId(), successorId);
-      }
+  private void recordWritableServer(String nodeId, Reply reply) {
+    if (reply.primary() != null && reply.primary().term() != null) {
+      lastPrimaries.put(nodeId, reply.primary());
+      recordTerm(nodeId, reply.primary().term());
+      return;
     }
-    while (successorIdsByTermId.size() > MAX_REPLACED_TERM_COUNT) {
-      successorIdsByTermId.pollFirstEntry();
+    // Without a readable schema, only a new timeline shows that it follows the known primaries.
+    PrimaryStatus previous = lastPrimaries.get(nodeId);
+    if (previous != null && previous.timeline() == reply.status().timeline()) {
+      return;
+    }
+    for (PrimaryStatus primary : lastPrimaries.values()) {
+      Term term = primary.term();
+      if (term != null && reply.status().hasLaterTimeline(primary)) {
+        recordTerm(nodeId, new Term(term.databaseIdentity(), term.number() + 1));
+      }
     }
   }
 }

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param startTime see {@link ServerStatus}
  * @param confirmationTime that of the last {@code confirm_primary()} since the server started, or
  *     empty
- * @param lineageId changes at each {@code confirm_primary()} and reinstallation. A restart keeps
- *     it, and physical copies inherit it.
+ * @param term null if the schema could not be read
+ * @param storedSuccessor the one that an origin has stored in the server, even if its term is lower
  * @param mode null if nobody has chosen
  * @param hasSynchronousStandbys whether {@code synchronous_standby_names} is set
  * @param flushedLsn follows every commit that was visible before the query, unless that was
@@ -27,7 +27,8 @@ public record PrimaryStatus(
     long systemId,
     long timeline,
     String confirmationTime,
-    String lineageId,
+    @Nullable Term term,
+    Successor storedSuccessor,
     @Nullable FailoverMode mode,
     boolean hasSynchronousStandbys,
     long flushedLsn,
@@ -39,7 +40,7 @@ public record PrimaryStatus(
              %s AS system_identifier, left(pg_walfile_name(lsn), 8) AS timeline,
              CASE WHEN confirmed_server_started_at = pg_postmaster_start_time()
                   THEN extract(epoch FROM confirmed_at)::text ELSE '' END AS confirmation_time,
-             concat(history.tableoid, '/', extract(epoch FROM confirmed_at)) AS lineage_id,
+             %s AS database_identity, term_base, successor_term, successor_id,
              failover_mode, current_setting('synchronous_standby_names') <> '' AS has_synchronous_standbys,
              pg_wal_lsn_diff(lsn, '0/0') AS lsn,
              CASE WHEN current_setting('synchronous_standby_names') = ''
@@ -51,51 +52,42 @@ public record PrimaryStatus(
   /** Yields the row for {@link #decodeRow}. */
   public static final String QUERY =
       QUERY_TEMPLATE.formatted(
-          "fencecache.get_system_id()", WalStreams.SENDER_QUERY, "fencecache.history");
+          "fencecache.get_system_id()",
+          "fencecache.get_database_identity()",
+          WalStreams.SENDER_QUERY,
+          "fencecache.history");
 
   private static final String QUERY_WITHOUT_SCHEMA =
       QUERY_TEMPLATE.formatted(
           "(pg_control_system()).system_identifier",
+          "NULL::text",
           WalStreams.SENDER_QUERY,
           """
           (SELECT NULL::timestamptz AS confirmed_server_started_at, NULL::timestamptz AS confirmed_at,
-                  NULL::text AS failover_mode, NULL::oid AS tableoid) history""");
+                  NULL::text AS failover_mode, 0::bigint AS term_base, 0::bigint AS successor_term,
+                  ''::text AS successor_id) history""");
 
-  /** Returns the status of a writable server, without a confirmation and a mode. */
+  /** Returns the status of a writable server, without a confirmation, a term and a mode. */
   public static PrimaryStatus fetchWithoutSchema(Connection connection) throws SQLException {
     return decodeRow(Sql.queryInTransaction(connection, QUERY_WITHOUT_SCHEMA).getFirst());
   }
 
   public static PrimaryStatus decodeRow(Row row) {
+    long timeline = Long.parseLong(row.getString("timeline"), 16);
+    String databaseIdentity = row.findString("database_identity");
     return new PrimaryStatus(
         row.getString("start_time"),
         row.getLong("system_identifier"),
-        Long.parseLong(row.getString("timeline"), 16),
+        timeline,
         row.getString("confirmation_time"),
-        row.getString("lineage_id"),
+        databaseIdentity == null
+            ? null
+            : new Term(databaseIdentity, row.getLong("term_base") + timeline),
+        new Successor(row.getString("successor_id"), row.getLong("successor_term")),
         FailoverMode.decodeMode(row.findString("failover_mode")),
         row.isTrue("has_synchronous_standbys"),
         row.getLong("lsn"),
         Set.copyOf(row.getStrings("sender_ids")),
         row.isTrue("is_read_only"));
-  }
-
-  /** Returns an id that changes when the server restarts or an operator confirms it. */
-  String getTermId() {
-    return startTime + "/" + confirmationTime;
-  }
-
-  /** An id that a restart keeps and a promotion changes. */
-  record TimelineId(long systemId, long timeline) {}
-
-  TimelineId getTimelineId() {
-    return new TimelineId(systemId, timeline);
-  }
-
-  /** Distinguishes a timeline from one that reuses its number after a confirmation. */
-  record BranchId(TimelineId timelineId, String lineageId) {}
-
-  BranchId getBranchId() {
-    return new BranchId(getTimelineId(), lineageId);
   }
 }

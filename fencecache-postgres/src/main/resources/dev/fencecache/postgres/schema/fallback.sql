@@ -55,7 +55,8 @@ BEGIN
     RAISE object_not_in_prerequisite_state USING MESSAGE = 'the server is a standby, whose rows can be stale';
   ELSIF fencecache.needs_confirmation() THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE = 'this server was promoted and is not confirmed as the primary';
-  ELSIF EXISTS (SELECT FROM fencecache.history WHERE refused_stamp = fencecache.get_timeline_stamp()) THEN
+  ELSIF EXISTS (SELECT FROM fencecache.history, fencecache.get_timeline_stamp() stamp
+                 WHERE refused_stamp = stamp OR successor_term > term_base + stamp % (1::bigint << 32)) THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE =
       'an origin has seen that another server was promoted; if that one is stopped, run "SELECT fencecache.confirm_primary()"';
   END IF;

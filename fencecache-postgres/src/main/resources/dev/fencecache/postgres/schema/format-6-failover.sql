@@ -5,3 +5,9 @@ ALTER TABLE fencecache.standby_connection REPLICA IDENTITY FULL;
 
 -- The timeline stamp of this server, while an origin refuses it because another server was promoted.
 ALTER TABLE fencecache.history ADD refused_stamp bigint;
+
+-- This server's term is term_base plus its timeline; see start_term. It is replaced while successor_term is higher.
+ALTER TABLE fencecache.history
+  ADD term_base bigint NOT NULL DEFAULT 0,
+  ADD successor_term bigint NOT NULL DEFAULT 0,  -- A term that an origin has seen, and
+  ADD successor_id text NOT NULL DEFAULT '';     -- the node id of the server that had it.

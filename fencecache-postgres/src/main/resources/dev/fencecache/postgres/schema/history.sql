@@ -48,6 +48,14 @@ BEGIN
   RETURN false;
 END $$;
 
+-- Raises this server's term above those of the servers that it was copied from, and above successor_term.
+-- The clock orders it after the terms that this server does not know.
+CREATE OR REPLACE FUNCTION fencecache.start_term() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE fencecache.history SET term_base = greatest(term_base + 1, successor_term, fencecache.get_clock_version())
+   WHERE id IS NOT NULL;
+END $$;
+
 -- Makes this timeline the one from which a later promotion differs.
 CREATE OR REPLACE FUNCTION fencecache.accept_timeline() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -55,6 +63,9 @@ DECLARE
 BEGIN
   PERFORM setval('fencecache.confirmed_timeline', stamp);
   UPDATE fencecache.history SET confirmed_stamp = stamp WHERE confirmed_stamp IS DISTINCT FROM stamp;
+  IF FOUND THEN
+    PERFORM fencecache.start_term();
+  END IF;
 END $$;
 
 -- An operator's statement that the old primary accepts no more changes, or that this copy does not
@@ -62,7 +73,7 @@ END $$;
 CREATE OR REPLACE FUNCTION fencecache.confirm_primary() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM set_config('synchronous_commit', 'local', true), fencecache.accept_timeline();
+  PERFORM set_config('synchronous_commit', 'local', true), fencecache.accept_timeline(), fencecache.start_term();
   UPDATE fencecache.history
      SET confirmed_at = clock_timestamp(), confirmed_server_started_at = pg_postmaster_start_time(), refused_stamp = NULL
    WHERE id IS NOT NULL;
@@ -229,6 +240,8 @@ BEGIN
      AND (known_history_id <> head.history_id OR known_position <= head.position) THEN
     RETURN;
   END IF;
+  -- A round that rolled back has set the sequence, but has started no term.
+  PERFORM fencecache.accept_timeline();
   -- Only a physical copy has a prefix of the log, with the same transaction ids.
   SELECT id, server_started_at, version_base,
          database_identity = fencecache.get_database_identity() AS is_same_database

@@ -39,7 +39,9 @@ final class FailoverSimulation {
     long timeline = 1;
     String startTime;
     String confirmationTime = "";
-    String lineageId = "";
+
+    /** Rises at each promotion that needs no confirmation, and at each confirmation. */
+    long termNumber;
 
     boolean isWritable() {
       return health == Health.RUNNING && !isStandby;
@@ -55,10 +57,9 @@ final class FailoverSimulation {
     final FailoverMachine machine;
     final Map<Instance, Poll> polls = new HashMap<>();
 
-    /** The checker's record of the servers that this origin has seen replaced. */
-    final Map<Instance, PrimaryStatus> seenPrimaries = new HashMap<>();
+    /** The checker's record of the latest primary that this origin has seen. */
+    long highestTermNumber;
 
-    final Set<String> replacedTermIds = new HashSet<>();
     long pausedUntilNanos;
 
     Origin(int index) {
@@ -73,7 +74,7 @@ final class FailoverSimulation {
         Poll poll = polls.get(polled);
         if (poll != null && clock.readNanos() >= poll.endNanos) {
           observations.addObservation(polled, polls.remove(polled).result);
-          recordReplacement(polled, poll.result);
+          recordTerm(poll.result);
         } else if (poll == null
             && clock.readNanos() % InstanceMonitor.POLL_INTERVAL.toNanos() == 0) {
           polls.put(polled, startPoll(servers.get(instances.indexOf(polled))));
@@ -88,14 +89,11 @@ final class FailoverSimulation {
       }
     }
 
-    private void recordReplacement(Instance polled, Observation observation) {
-      if (observation instanceof Observation.Reply reply) {
-        if (reply.primary() != null && !reply.needsConfirmation()) {
-          seenPrimaries.values().stream()
-              .filter(seen -> seen != null && seen.timeline() < reply.status().timeline())
-              .forEach(seen -> replacedTermIds.add(seen.getTermId()));
-        }
-        seenPrimaries.put(polled, reply.primary());
+    private void recordTerm(Observation observation) {
+      if (observation instanceof Observation.Reply reply
+          && reply.primary() != null
+          && !reply.needsConfirmation()) {
+        highestTermNumber = Math.max(highestTermNumber, reply.primary().term().number());
       }
     }
   }
@@ -204,9 +202,9 @@ final class FailoverSimulation {
       assertThat(origin.server.isWritable() && !origin.server.needsConfirmation)
           .as("UNCONFIRMED_PRIMARY at seed=%d", seed)
           .isTrue();
-      assertThat(createPrimaryStatus(origin.server).getTermId())
+      assertThat(origin.server.termNumber)
           .as("REPLACED_PRIMARY at seed=%d", seed)
-          .isNotIn(origin.replacedTermIds);
+          .isGreaterThanOrEqualTo(origin.highestTermNumber);
       assertThat(commit.state() == State.PRIMARY)
           .as("ASYNCHRONOUS_COMMIT at seed=%d", seed)
           .isEqualTo(hasSynchronousStandbys);
@@ -273,6 +271,9 @@ final class FailoverSimulation {
       server.needsConfirmation = mode == FailoverMode.MANUAL;
       // A server that has not seen the latest promotion chooses the same timeline.
       server.timeline = keepsAssumption || random.nextBoolean() ? ++lastTimeline : lastTimeline;
+      if (!server.needsConfirmation) {
+        server.termNumber = ++eventCount;
+      }
       primary = server;
       markChange(Duration.ZERO);
     }
@@ -287,13 +288,14 @@ final class FailoverSimulation {
   private void confirmServer(Server server) {
     server.needsConfirmation = false;
     server.confirmationTime = Long.toString(++eventCount);
-    server.lineageId = server.confirmationTime;
+    server.termNumber = eventCount;
   }
 
   private void repairServers() {
     servers.forEach(server -> server.health = Health.SILENT);
     restartServer(primary);
-    if (primary.needsConfirmation) {
+    if (primary.needsConfirmation
+        || servers.stream().anyMatch(server -> server.termNumber > primary.termNumber)) {
       confirmServer(primary);
     }
     markChange(Duration.ZERO);
@@ -335,7 +337,8 @@ final class FailoverSimulation {
         1,
         server.timeline,
         server.confirmationTime,
-        server.lineageId,
+        new Term("shop", server.termNumber),
+        Successor.NONE,
         mode,
         hasSynchronousStandbys,
         0,

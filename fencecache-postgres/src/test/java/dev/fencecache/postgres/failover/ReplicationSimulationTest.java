@@ -67,7 +67,7 @@ class ReplicationSimulationTest {
     void finishRound() {
       tracker.onRound(
           new LogPosition(HISTORY_ID, head),
-          new PrimaryStatus("", 1, 1, "", "", null, true, head, Set.of(), false));
+          new PrimaryStatus("", 1, 1, "", null, Successor.NONE, null, true, head, Set.of(), false));
       tracker.startBarrierIfNeeded();
     }
 
