@@ -229,6 +229,20 @@ class ForkIT extends PostgresFixture {
         .containsExactlyInAnyOrder("product:3", "page:3");
   }
 
+  @Test
+  void repeatsSurvivingCommitWithLowerVersionThanLaterWriteHadBeforeFailover() throws Exception {
+    closeResource(origin);
+    TransactionRequest transaction = createTransaction(createWrite("product:1", "{\"price\": 11}"));
+    applyWithoutRound(connection, transaction);
+    runSql("UPDATE product SET price = 12 WHERE id = 1");
+    LocalServer standby = copyServer();
+    long laterVersion = startPrimaryOrigin().read("product:1").version();
+
+    Receipt receipt = promoteServer(standby).startCommit(transaction).join();
+
+    assertThat(receipt.versions()[0]).isLessThan(laterVersion);
+  }
+
   /** Until then, a new write can have the version that a condition took from a lost one. */
   @Test
   void appliesNoCommitBetweenRestartAndFirstRound() throws Exception {

@@ -207,17 +207,21 @@ END $$;
 
 -- Returns the versions of a committed request, whose writes are among writes. A fork can have raised
 -- them. After a rise of the whole table's versions they stay, since the values may have changed.
--- So they do if the table was uninstalled.
+-- So they do if the table was uninstalled, or if the key has a later write, which a reader can have seen
+-- with its version from before the fork.
 CREATE OR REPLACE FUNCTION fencecache.list_repeated_versions(
   request fencecache.request, writes fencecache.api_write[]) RETURNS bigint[] LANGUAGE plpgsql AS $$
 BEGIN
   RETURN ARRAY(
-    SELECT CASE WHEN version - write_count >= t.version_offset
-                THEN fencecache.compute_version(t, write_number) + write_count ELSE version END
+    SELECT CASE WHEN version - write_count < t.version_offset OR raised_version = version THEN version
+                WHEN raised_version = fencecache.get_version(t, key) THEN raised_version ELSE version END
       FROM unnest(request.write_numbers, request.write_counts, request.versions,
-                  ARRAY(SELECT key_prefix FROM unnest(writes) WHERE request_id = request.id))
-           WITH ORDINALITY w (write_number, write_count, version, key_prefix)
-      LEFT JOIN fencecache.cached_table t USING (key_prefix) ORDER BY ordinality);
+                  ARRAY(SELECT key_prefix FROM unnest(writes) WHERE request_id = request.id),
+                  ARRAY(SELECT key_prefix || primary_key FROM unnest(writes) WHERE request_id = request.id))
+           WITH ORDINALITY w (write_number, write_count, version, key_prefix, key)
+      LEFT JOIN fencecache.cached_table t USING (key_prefix),
+           LATERAL (SELECT fencecache.compute_version(t, write_number) + write_count) raised (raised_version)
+     ORDER BY ordinality);
 END $$;
 
 -- Returns the highest write number and the number of writes that each applied write leaves its key with.
