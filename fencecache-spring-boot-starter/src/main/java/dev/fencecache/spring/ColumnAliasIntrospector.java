@@ -2,7 +2,10 @@ package dev.fencecache.spring;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonGetter;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.PropertyName;
@@ -19,16 +22,13 @@ import java.lang.annotation.Annotation;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
-import org.springframework.core.annotation.AnnotationUtils;
 import org.springframework.util.ReflectionUtils;
 import org.springframework.util.StringUtils;
 
@@ -118,48 +118,40 @@ final class ColumnAliasIntrospector extends JacksonAnnotationIntrospector {
     return columnNames.isEmpty() ? super.findNameForSerialization(member) : columnNames.get(0);
   }
 
-  /**
-   * Returns the names that {@code @Column} can give the column: by Spring Boot's naming strategy,
-   * and then by JPA's. Reads the annotation by name, because JPA need not be on the class path.
-   */
+  /** Returns the column names from {@code @Column} on any member of the element's property. */
   static List<PropertyName> listJpaColumnNames(@Nullable Annotated element) {
     // An explicit name would limit @JsonIgnore to one member, and leave the setter its own column.
-    if (element instanceof AnnotatedMember member
-        && member.getAllAnnotations() != null
-        && !isIgnored(member)) {
-      var annotations = new ArrayList<Annotation>();
-      member.getAllAnnotations().annotations().forEach(annotations::add);
-      Field field =
-          member instanceof AnnotatedParameter parameter
-              ? findComponentField(parameter)
-              : findFlagField(member);
-      if (field != null) {
-        annotations.addAll(List.of(field.getAnnotations()));
-      }
-      for (Annotation annotation : annotations) {
-        if (annotation.annotationType().getName().equals("jakarta.persistence.Column")
-            && AnnotationUtils.getValue(annotation, "name") instanceof String name
-            && !name.isEmpty()) {
-          Stream<String> names =
-              EntityMapping.isQuoted(name)
-                  ? Stream.of(name.substring(1, name.length() - 1))
-                  : Stream.of(EntityMapping.toSnakeCase(name), name.toLowerCase(Locale.ROOT), name);
-          return names.distinct().map(PropertyName::construct).toList();
-        }
-      }
+    if (!(element instanceof AnnotatedMember member)
+        || member.getAllAnnotations() == null
+        || isIgnored(member)) {
+      return List.of();
     }
-    return List.of();
+    List<PropertyName> names =
+        LogicalProperty.listColumnNames(member.getAllAnnotations().annotations());
+    return names.isEmpty()
+        ? LogicalProperty.findProperty(member.getDeclaringClass(), member)
+            .filter(property -> canRenameMember(member, property))
+            .map(LogicalProperty::listColumnNames)
+            .orElse(names)
+        : names;
+  }
+
+  /** A name must neither make a constructor a creator, nor restore an ignored property. */
+  private static boolean canRenameMember(AnnotatedMember member, LogicalProperty property) {
+    if (Stream.of(JsonProperty.class, JsonSetter.class, JsonGetter.class)
+        .anyMatch(member::hasAnnotation)) {
+      return true;
+    }
+    return member instanceof AnnotatedParameter
+        ? member.getDeclaringClass().isRecord()
+        : LogicalProperty.isAccessor(member.getMember())
+            && !member.getName().startsWith("with")
+            && (!property.isIgnored() || findFlagField(member) != null);
   }
 
   private static boolean isIgnored(AnnotatedMember member) {
     JsonIgnore annotation = member.getAnnotation(JsonIgnore.class);
     return annotation != null && annotation.value();
-  }
-
-  /** The compiler does not copy {@code @Column} to a parameter of a record's constructor. */
-  private static @Nullable Field findComponentField(AnnotatedParameter parameter) {
-    Class<?> owner = parameter.getDeclaringClass();
-    return owner.isRecord() ? ReflectionUtils.findField(owner, getPropertyName(parameter)) : null;
   }
 
   /** The usual setter of a boolean field {@code isActive} is {@code setActive}. */

@@ -76,8 +76,11 @@ record EntityAttribute(
     for (Class<?> owner = type.getRawClass(); owner != entityClass; owner = owner.getSuperclass()) {
       JpaAnnotations.checkSubclass(owner);
       for (Field field : owner.getDeclaredFields()) {
-        if (isPersistent(field)) {
-          AccessibleObject writer = selectWriter(field, type.getRawClass());
+        if (Modifier.isStatic(field.getModifiers()) || field.isSynthetic()) {
+          continue;
+        }
+        AccessibleObject writer = selectWriter(field, type.getRawClass());
+        if (writer instanceof Method || !Modifier.isTransient(field.getModifiers())) {
           writer.setAccessible(true);
           attributes.add(createForField(field, writer, type.findSuperType(owner)));
         }
@@ -158,6 +161,11 @@ record EntityAttribute(
 
   private static JavaType resolveType(Type type, JavaType ownerType) {
     return TypeFactory.defaultInstance().resolveMemberType(type, ownerType.getBindings());
+  }
+
+  /** Only a field that a plain subclass adds can be transient. */
+  boolean isTransient() {
+    return element instanceof Field field && !isPersistent(field);
   }
 
   boolean hasAnnotation(Class<? extends Annotation> annotationType) {

@@ -191,6 +191,9 @@ final class EntityMapping {
       EntityAttribute attribute = binding.attribute();
       try {
         TokenBuffer column = findColumn(binding, columns);
+        if (column == null && attribute.isTransient()) {
+          continue;
+        }
         if (column != null) {
           attribute.setValue(entity, decodeColumn(binding, column, context));
         } else if (attribute.isNullable() && !attribute.type().isPrimitive()) {

@@ -66,6 +66,7 @@ final class RowDecoder {
         .addModules(discoveredModules)
         .addModule(new JdbcTimeModule())
         .addModule(entityModule)
+        .addModule(new SimpleModule().setDeserializerModifier(new JpaPropertyVerifier()))
         .addModules(moduleBeans)
         .addModule(
             new SimpleModule().setDeserializerModifier(new ShadowedAliasModifier(shadowedAliases)))

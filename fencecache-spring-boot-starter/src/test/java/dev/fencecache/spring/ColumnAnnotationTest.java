@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import jakarta.persistence.Column;
 import jakarta.persistence.Convert;
 import jakarta.persistence.Entity;
 import jakarta.persistence.Lob;
 import jakarta.persistence.PostLoad;
+import jakarta.persistence.Transient;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -81,9 +84,94 @@ class ColumnAnnotationTest {
     public long price;
   }
 
+  static final class NamedAccessors {
+    @Column(name = "sale_price")
+    private long price;
+
+    @JsonProperty("price")
+    public long getPrice() {
+      return price;
+    }
+
+    @JsonProperty("price")
+    public void setPrice(long value) {
+      price = value;
+    }
+  }
+
+  static final class NamedField {
+    @JsonProperty("price")
+    private long price;
+
+    @Column(name = "sale_price")
+    public long getPrice() {
+      return price;
+    }
+
+    public void setPrice(long value) {
+      price = value;
+    }
+  }
+
+  static final class WriteOnlyField {
+    @JsonIgnore
+    @Column(name = "sale_price")
+    long price;
+
+    @JsonProperty
+    public void setPrice(long value) {
+      price = value;
+    }
+  }
+
+  static final class NamedParameter {
+    @JsonIgnore
+    @Column(name = "sale_price")
+    final long price;
+
+    @JsonCreator
+    NamedParameter(@JsonProperty("price") long value) {
+      price = value;
+    }
+  }
+
+  static final class ConvenienceConstructor {
+    @Column(name = "sale_price")
+    public long price;
+
+    ConvenienceConstructor() {}
+
+    ConvenienceConstructor(long price) {
+      this.price = -price;
+    }
+  }
+
+  @JsonDeserialize(builder = NamedBuilderMethod.Builder.class)
+  record NamedBuilderMethod(@Column(name = "sale_price") long price) {
+    static final class Builder {
+      private long price;
+
+      @JsonProperty("sale_price")
+      Builder withPrice(long value) {
+        price = value;
+        return this;
+      }
+
+      NamedBuilderMethod build() {
+        return new NamedBuilderMethod(price);
+      }
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       classes = {
+        NamedAccessors.class,
+        NamedField.class,
+        WriteOnlyField.class,
+        NamedParameter.class,
+        ConvenienceConstructor.class,
+        NamedBuilderMethod.class,
         JsonNamedRecord.class,
         AliasedRecord.class,
         AliasedField.class,
@@ -102,6 +190,23 @@ class ColumnAnnotationTest {
     assertThat(decodeRow(ProductPage.class))
         .extracting("reviews", "name")
         .containsExactly(List.of(new Review(5)), "Lamp");
+  }
+
+  static final class TransientPage extends Product {
+    @Transient List<Review> reviews = List.of();
+    @Transient String label = "initial";
+    transient String title = "";
+
+    public void setTitle(String value) {
+      title = value;
+    }
+  }
+
+  @Test
+  void fillsTransientFieldOfSubclassOnlyIfValueHasIt() throws IOException {
+    assertThat(decodeRow(TransientPage.class))
+        .extracting("reviews", "label", "title")
+        .containsExactly(List.of(new Review(5)), "initial", "Lamp");
   }
 
   static final class AmbiguousAlias {
@@ -249,9 +354,43 @@ class ColumnAnnotationTest {
 
   record ConvertedRecord(@Convert String title) {}
 
+  @JsonDeserialize(builder = BuiltPrice.Builder.class)
+  record BuiltPrice(@Column(name = "sale_price") long price) {
+    static final class Builder {
+      private long price;
+
+      Builder withPrice(long value) {
+        price = value;
+        return this;
+      }
+
+      BuiltPrice build() {
+        return new BuiltPrice(price);
+      }
+    }
+  }
+
+  @JsonDeserialize(builder = BuiltTitle.Builder.class)
+  record BuiltTitle(@Convert String name) {
+    static final class Builder {
+      private String title = "";
+
+      Builder withTitle(String value) {
+        title = value;
+        return this;
+      }
+
+      BuiltTitle build() {
+        return new BuiltTitle(title);
+      }
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       classes = {
+        BuiltPrice.class,
+        BuiltTitle.class,
         CallbackPage.class,
         RenamingPage.class,
         ConvertedRecord.class,
