@@ -49,6 +49,7 @@ public final class CommandQueue {
 
   private final ConnectionFloor floor;
   private final ReadWindow readWindow;
+  private final ExpansionQueue expansionQueue = new ExpansionQueue();
   private final Output output;
   private final ArrayDeque<Command> started = new ArrayDeque<>();
   private final ArrayDeque<Command> waiting = new ArrayDeque<>();
@@ -113,8 +114,9 @@ public final class CommandQueue {
         advanceRequested = false;
         writeReplies();
         boolean commandStarted = startNextCommand();
+        boolean expansionStarted = expansionQueue.startNextExpansion(replyCount);
         boolean readSent = readWindow.sendNextRead();
-        advanceRequested |= commandStarted || readSent;
+        advanceRequested |= commandStarted || expansionStarted || readSent;
       }
     } finally {
       advancing = false;
@@ -141,6 +143,11 @@ public final class CommandQueue {
     return byteCount;
   }
 
+  /** Returns {@link #getByteCount} plus the approximate heap size of the parts of views. */
+  public long getHeapBytes() {
+    return byteCount + expansionQueue.getPartBytes();
+  }
+
   public long getReplyCount() {
     return replyCount;
   }
@@ -165,6 +172,7 @@ public final class CommandQueue {
     waiting.clear();
     floor.discardWaiters();
     readWindow.discardUnsentReads();
+    expansionQueue.clear();
     byteCount = 0;
   }
 
@@ -182,6 +190,10 @@ public final class CommandQueue {
 
   ReadWindow getReadWindow() {
     return readWindow;
+  }
+
+  ExpansionQueue getExpansionQueue() {
+    return expansionQueue;
   }
 
   boolean isWritable() {

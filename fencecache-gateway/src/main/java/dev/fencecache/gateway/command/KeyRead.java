@@ -24,7 +24,12 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
   private final ReadCommand command;
   private final Key key;
   private @Nullable Answer answer;
+
+  /** Set only while the parts await the check of their floors, which costs viewBytes. */
   private @Nullable ExpandedView view;
+
+  private long viewBytes;
+  private boolean isExpanded;
   private @Nullable FenceCacheException error;
   private long ageNanos;
   private int chargedBytes;
@@ -45,7 +50,7 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
 
   /** Returns whether the value has parts, which can change while its version stays. */
   public boolean isExpanded() {
-    return view != null;
+    return isExpanded;
   }
 
   /** Returns whether the database declares the value to be JSON. Its bytes play no part. */
@@ -69,11 +74,11 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
     command.getQueue().getReadWindow().completeRead(chargedBytes, countValueBytes(newAnswer));
     if (command.omitsValues()) {
       // A view exists if its root does, so its parts are not read.
-      completeWithAnswer(omitValue(newAnswer), null);
+      completeWithAnswer(omitValue(newAnswer));
     } else if (ViewExpansion.needsExpansion(newAnswer)) {
       expandView(fresh);
     } else {
-      completeWithAnswer(newAnswer, null);
+      completeWithAnswer(newAnswer);
     }
   }
 
@@ -125,10 +130,9 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
 
   /** Returns whether each part of the answer still passes the freshness rule. */
   boolean recheckFloors(ClusterClient client) {
-    ReadRequirement requirement = command.getRequirement();
     return view == null
-        ? client.recheck(key, getAnswer(), requirement)
-        : view.allPartsMatch((partKey, part) -> client.recheck(partKey, part, requirement));
+        ? isExpanded || client.recheck(key, getAnswer(), command.getRequirement())
+        : recheckPartFloors(view);
   }
 
   /** Discards the answer, if any, and returns the size of its value. */
@@ -136,6 +140,9 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
     int byteCount = answer == null ? 0 : countValueBytes(answer);
     answer = null;
     view = null;
+    isExpanded = false;
+    command.getQueue().getExpansionQueue().addPartBytes(-viewBytes);
+    viewBytes = 0;
     return byteCount;
   }
 
@@ -158,21 +165,28 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
   private void expandView(FreshAnswer root) {
     var source = new PacedPartSource(command);
     if (source.tryReserve(root)) {
-      ViewExpansion.expandViews(
-          source,
-          List.of(key),
-          List.of(new ReadOutcome(root, null)),
-          command.getRequirement(),
-          outcomes -> completeExpansion(source, outcomes.getFirst()));
+      command
+          .getQueue()
+          .getExpansionQueue()
+          .addExpansion(
+              command,
+              () ->
+                  ViewExpansion.expandViews(
+                      source,
+                      List.of(key),
+                      List.of(new ReadOutcome(root, null)),
+                      command.getRequirement(),
+                      outcomes -> completeExpansion(source, outcomes.getFirst())));
     } else {
       command.completeStep();
     }
   }
 
   private void completeExpansion(PacedPartSource source, ViewOutcome outcome) {
+    long partBytes = source.getPartBytes();
     source.releaseBytes();
     if (outcome.view() != null) {
-      completeWithAnswer(outcome.view().getAnswer(), outcome.view());
+      completeWithView(outcome.view(), partBytes);
     } else if (source.wasReservationRefused()) {
       command.completeStep();
     } else {
@@ -180,12 +194,43 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
     }
   }
 
-  private void completeWithAnswer(Answer newAnswer, @Nullable ExpandedView newView) {
+  private void completeWithAnswer(Answer newAnswer) {
     if (command.tryReserve(countValueBytes(newAnswer))) {
       answer = newAnswer;
-      view = newView;
     }
     command.completeStep();
+  }
+
+  private void completeWithView(ExpandedView newView, long partBytes) {
+    int valueBytes = countValueBytes(newView.getAnswer());
+    if (command.tryReserve(valueBytes)) {
+      answer = newView.getAnswer();
+      isExpanded = true;
+      if (!canDiscardParts(newView)) {
+        view = newView;
+        // The parts hold a second copy of the value's bytes.
+        viewBytes = partBytes + valueBytes;
+        command.getQueue().getExpansionQueue().addPartBytes(viewBytes);
+      }
+    }
+    command.completeStep();
+  }
+
+  /**
+   * Returns whether the parts have met their floors after every earlier reply. Only staleness is
+   * then checked again. Within one history, the expanded answer is as old as the oldest part.
+   */
+  private boolean canDiscardParts(ExpandedView newView) {
+    long historyId = newView.getAnswer().historyId();
+    return command.followsOnlyWrittenReplies()
+        && newView.allPartsMatch((_, part) -> part.historyId() == historyId)
+        && (command.isOrdered() || recheckPartFloors(newView));
+  }
+
+  private boolean recheckPartFloors(ExpandedView checkedView) {
+    ClusterClient client = command.getQueue().getClient();
+    ReadRequirement requirement = command.getRequirement();
+    return checkedView.allPartsMatch((partKey, part) -> client.recheck(partKey, part, requirement));
   }
 
   private void completeWithError(FenceCacheException failure) {

@@ -16,13 +16,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the parts of one view within its connection's {@link ReadWindow} and byte limit. Near-cache
- * hits are exempt, since they use no link and no memory of their own. Confined to the event loop.
+ * hits use no link and share their values, so only their objects count. Confined to the event loop.
  */
 final class PacedPartSource implements PartSource {
+  /** The approximate heap size of a part's objects, beyond the bytes of its key and value. */
+  private static final int PART_OVERHEAD_BYTES = 300;
+
   private final ReadCommand command;
   private final CommandQueue queue;
   private @Nullable FenceCacheException firstError;
   private int reservedBytes;
+  private long partBytes;
   private boolean reservationRefused;
 
   PacedPartSource(ReadCommand command) {
@@ -33,6 +37,12 @@ final class PacedPartSource implements PartSource {
   @Override
   public void readParts(
       List<Key> keys, ReadRequirement requirement, Consumer<List<ReadOutcome>> callback) {
+    long byteCount = 0;
+    for (int index = 0; index < keys.size(); index++) {
+      // The referrer's template has a copy of the key.
+      byteCount += PART_OVERHEAD_BYTES + 2L * keys.get(index).getBytes().length;
+    }
+    addPartBytes(byteCount);
     new Batch(keys, requirement, callback).start();
   }
 
@@ -60,9 +70,21 @@ final class PacedPartSource implements PartSource {
     return reservationRefused;
   }
 
+  /** Returns the approximate heap size of the parts, without their values. */
+  long getPartBytes() {
+    return partBytes;
+  }
+
   void releaseBytes() {
     command.releaseBytes(reservedBytes);
     reservedBytes = 0;
+    addPartBytes(-partBytes);
+  }
+
+  private void addPartBytes(long difference) {
+    partBytes += difference;
+    queue.getExpansionQueue().addPartBytes(difference);
+    command.addPendingPartBytes(difference);
   }
 
   private final class Batch {

@@ -46,6 +46,7 @@ public final class ReadCommand extends Command {
   private @Nullable FenceCacheException failure;
   private @Nullable CompositeCommand composite;
   private long valueBytes;
+  private long pendingPartBytes;
   private int pendingStepCount;
   private int attemptCount;
   private boolean historyChanged;
@@ -188,6 +189,25 @@ public final class ReadCommand extends Command {
 
   boolean isNextToReply() {
     return queue.isFirst(composite == null ? this : composite);
+  }
+
+  /** Returns whether every earlier reply is written. An element's predecessors never are. */
+  boolean followsOnlyWrittenReplies() {
+    return composite == null && isNextToReply();
+  }
+
+  /** Returns whether the reads in flight need no second check of the session floor. */
+  boolean isOrdered() {
+    return ordered;
+  }
+
+  /** Returns the approximate heap size of the parts of the views that are not yet complete. */
+  long getPendingPartBytes() {
+    return pendingPartBytes;
+  }
+
+  void addPendingPartBytes(long difference) {
+    pendingPartBytes += difference;
   }
 
   @Override

@@ -389,7 +389,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
           .writeAndFlush(Unpooled.EMPTY_BUFFER)
           .addListener(written -> handleDrain(written.isSuccess()));
     }
-    long byteDifference = getInputBytes() + queue.getByteCount() + outputBytes - reportedBytes;
+    long byteDifference = getInputBytes() + queue.getHeapBytes() + outputBytes - reportedBytes;
     long requestCount = queue.getReplyCount() - reportedReplyCount;
     reportedBytes += byteDifference;
     reportedReplyCount += requestCount;
