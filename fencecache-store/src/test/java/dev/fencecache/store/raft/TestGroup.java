@@ -291,6 +291,15 @@ final class TestGroup implements AutoCloseable {
     publishAddress(id, new InetSocketAddress(target.host(), target.port()));
   }
 
+  /** Makes the other members reach {@code id} through a proxy, which the caller closes. */
+  ThrottledProxy throttleMember(String id, int bytesPerSecond) throws IOException {
+    Member member = members.get(id);
+    var proxy =
+        new ThrottledProxy(new InetSocketAddress(member.host(), member.port()), bytesPerSecond);
+    publishAddress(id, proxy.getAddress());
+    return proxy;
+  }
+
   /** Makes the running members call those of {@code other} instead of each other. */
   void adoptAddresses(TestGroup other) {
     publishMembership(other.createMembership());
