@@ -65,12 +65,15 @@ class Browser:
 
 
 @contextmanager
-def run_servers(framework: str, directory: Path, database: Database, cluster: Cluster) -> Iterator[list[int]]:
+def run_servers(
+    framework: str, directory: Path, database: Database, cluster: Cluster, has_fallback: bool = False
+) -> Iterator[list[int]]:
     """Runs the session shop of `framework` on two hosts, and yields its ports once it reads the cache."""
     credential_file = cluster.directory / "secrets/read.credential"
     client_options = [f"seeds=127.0.0.1:{cluster.list_nodes('cache')[0]['port']}", f"credential-file={credential_file}"]
     command = build_shop(framework, directory / "shop")
     environment = os.environ | {"PYTHONPATH": str(PROJECT_DIRECTORY / "clients/python/src")}
+    environment["MAX_FALLBACK_READS"] = "4" if has_fallback else "0"
     ports = [find_free_port(), find_free_port()]
     with ExitStack() as stack:
 
@@ -82,7 +85,9 @@ def run_servers(framework: str, directory: Path, database: Database, cluster: Cl
         for port in ports:
             if framework == "spring":
                 start_process(
-                    *command, "--server.address=127.0.0.1", f"--server.port={port}", "--fencecache.timeout=60s",
+                    *command, "--server.address=127.0.0.1", f"--server.port={port}",
+                    f"--fencecache.timeout={3 if has_fallback else 60}s",
+                    f"--fencecache.max-fallback-reads={environment['MAX_FALLBACK_READS']}",
                     f"--fencecache.connect-timeout={START_TIMEOUT_S}s", f"--spring.datasource.url={database.url}",
                     *(f"--fencecache.{option}" for option in client_options))
             else:

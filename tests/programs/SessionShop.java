@@ -29,7 +29,7 @@ record SessionShop(FenceCacheTemplate cache, JdbcTemplate jdbc) {
   @RequestMapping("/plain/{name}")
   String runAction(@PathVariable("name") String name) {
     return switch (name) {
-      case "read" -> readCount();
+      case "read", "read-with-fallback" -> readCount();
       case "read-or-placeholder" -> readOrGetPlaceholder();
       case "edit" -> commitEdit();
       case "edit-and-export" -> editAndExportToken();

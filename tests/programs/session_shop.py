@@ -1,5 +1,6 @@
 """The Django application of test_user_sessions.py. Takes a gateway's URL, a credential file, and two ports."""
 
+import os
 import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -8,14 +9,26 @@ import django
 import fencecache
 from django.conf import settings
 from django.core.servers.basehttp import get_internal_wsgi_application, run
-from django.db import connection
+from django.db import connection, transaction
 from django.http import HttpRequest, HttpResponse, HttpResponseRedirect, StreamingHttpResponse
 from django.urls import path
 from fencecache.django import get_client
+from fencecache.django.reading import read_json
 
 
 def read_count() -> int:
     return int(get_client().get_json("product:1")["edit_count"])
+
+
+def read_with_fallback() -> int:
+    """Reads as a view does."""
+    return int(read_json(["product:1"], ["product"])[0]["edit_count"])
+
+
+def read_in_transaction() -> int:
+    with transaction.atomic():
+        commit_edit("UPDATE product SET edit_count = 0 WHERE false")
+        return read_with_fallback()
 
 
 def commit_edit(sql: str = "UPDATE product SET edit_count = edit_count + 1") -> str:
@@ -39,6 +52,8 @@ def edit_and_export_token() -> str:
 
 ACTIONS: dict[str, Callable[[], object]] = {
     "read": read_count,
+    "read-with-fallback": read_with_fallback,
+    "read-in-transaction": read_in_transaction,
     "read-or-placeholder": read_or_get_placeholder,
     "edit": commit_edit,
     "edit-undetected": lambda: commit_edit("SELECT increment_count()"),
@@ -62,7 +77,9 @@ urlpatterns = [path("<style>/<name>", run_action)]
 gateway_url, credential_file, database_port, port = sys.argv[1:]
 settings.configure(
     ALLOWED_HOSTS=["127.0.0.1"], ROOT_URLCONF=__name__,
-    FENCECACHE={"URL": gateway_url, "CREDENTIAL_FILE": credential_file},
+    FENCECACHE={
+        "URL": gateway_url, "CREDENTIAL_FILE": credential_file,
+        "MAX_FALLBACK_READS": int(os.environ["MAX_FALLBACK_READS"])},
     DATABASES={"default": {
         "ENGINE": "django.db.backends.postgresql", "HOST": "127.0.0.1", "PORT": database_port, "NAME": "postgres",
         "USER": "postgres"}},

@@ -54,7 +54,7 @@ export class Client extends Commands {
       const cookies = new SessionCookies(request, options, recentRequests);
       const session = openRequestSession(this.#sessionConnection, this.commitTimeoutMs, cookies, request, response);
       this.#requestSessions.set(request, session);
-      next();
+      session.startRequest(next);
     };
   }
 

@@ -17,16 +17,17 @@ export function openRequestSession(
   cookies: SessionCookies,
   request: IncomingMessage,
   response: ServerResponse,
-): Session {
+): RequestSession {
   const session = new RequestSession(connection, commitTimeoutMs, cookies, !SAFE_METHODS.has(request.method ?? ""));
   const isBodyComplete = observeBody(response);
   onHeaders(response, () => {
     if (!(cookies.tracksReads || session.hasWritten)) {
       return;
     }
+    // No cookie can follow the headers, so these must assume that the rest of the body reads.
+    const needsCommitId = session.hasWritten || session.hasFailedEarlyProbe || !isBodyComplete();
     const headers = [
-      // No cookie can follow the headers, so these must assume that the rest of the body reads.
-      ...(session.hasWritten || !isBodyComplete() ? cookies.formatCommitHeaders() : []),
+      ...(needsCommitId ? cookies.formatCommitHeaders(session.hasWritten) : []),
       ...cookies.formatSessionHeaders(session, session.isUsed),
     ];
     if (headers.length > 0) {
@@ -52,9 +53,11 @@ function observeBody(response: ServerResponse): () => boolean {
 }
 
 /** Replaces a cookie's unusable token. After lost commits, one call fails. */
-class RequestSession extends Session {
+export class RequestSession extends Session {
   hasWritten: boolean;
   isUsed = false;
+  /** The response then replaces the commit id, so that the user's later requests do not wait for the cache again. */
+  hasFailedEarlyProbe = false;
 
   /** If `isWriting`, each read probes, because the request can write in SQL at any time. */
   constructor(
@@ -68,6 +71,26 @@ class RequestSession extends Session {
     if (cookies.needsProbe) {
       this.requireProbe();
     }
+  }
+
+  /**
+   * Calls `next`, after a probe if the user's token lacks their edit. A streamed response may show that edit, and its
+   * headers cannot await the token that would reveal the edit's loss. A failure keeps the token for a read to report.
+   */
+  startRequest(next: () => void): void {
+    if (this.isWriting || !this.cookies.hasUnobservedWrite) {
+      next();
+      return;
+    }
+    void super
+      .runCall([], false)
+      .then(
+        () => (this.isUsed = true),
+        () => (this.hasFailedEarlyProbe = true),
+      )
+      .then(() => {
+        next();
+      });
   }
 
   override recordDatabaseCommit(): void {

@@ -36,6 +36,8 @@ export interface OwnEditsOptions {
 
 const COOKIE_SYNTAX = /^([^=]+)="?([\w.-]{1,1024})"?$/;
 const NO_OBSERVED_ID = "none";
+/** Starts the commit id of a request that has not written. */
+const READ_ID_PREFIX = "read-";
 /** A write is visible to everybody after 5 s. The rest covers what a response does while it is streamed. */
 const WRITING_COOKIE_AGE_S = 30;
 const MARKER_SYNTAX = new RegExp(`^[0-9a-f]{${String(MARKER_LENGTH)}}$`);
@@ -46,6 +48,7 @@ const OVERFLOW_MARKER = "0".repeat(MARKER_LENGTH);
 export class SessionCookies {
   readonly token: string | undefined;
   readonly needsProbe: boolean;
+  readonly hasUnobservedWrite: boolean;
   /** Whether the user gets cookies without a write. */
   readonly tracksReads: boolean;
   readonly #sender: string;
@@ -78,13 +81,16 @@ export class SessionCookies {
     this.#markers = [...cookies.keys()].filter((nameSuffix) => MARKER_SYNTAX.test(nameSuffix));
     this.#hasLostToken = this.#sessionValues.length > 1 || this.#markers.some((marker) => marker !== computeHash(token));
     this.token = token || undefined;
-    this.needsProbe = this.#hasLostToken || cookies.has("writing") || idParts.join(".") !== this.#commitId;
+    const hasUnobservedId = idParts.join(".") !== this.#commitId;
+    this.needsProbe = this.#hasLostToken || cookies.has("writing") || hasUnobservedId;
+    this.hasUnobservedWrite = hasUnobservedId && this.#commitId !== "" && !this.#commitId.startsWith(READ_ID_PREFIX);
     this.tracksReads = cookies.size > 0 || options.cookieMode !== "writers-only";
   }
 
   /** Returns the headers that make the user's next requests probe. */
-  formatCommitHeaders(): string[] {
-    return [this.#formatHeader("commit", randomUUID()), this.#formatHeader("writing", "1", WRITING_COOKIE_AGE_S)];
+  formatCommitHeaders(hasWritten: boolean): string[] {
+    const commitId = (hasWritten ? "" : READ_ID_PREFIX) + randomUUID();
+    return [this.#formatHeader("commit", commitId), this.#formatHeader("writing", "1", WRITING_COOKIE_AGE_S)];
   }
 
   /** Lets a later response discard the token, in case this one has sent its headers. */

@@ -25,6 +25,8 @@ from .scope import RECENT_COMMIT_AGE_S, Scope
 COOKIE_MODES = ["all-readers", "writers-only"]
 COOKIE_SYNTAX = re.compile(r'([^=]+)="?([\w.-]{1,1024})"?', re.ASCII)
 NO_OBSERVED_ID = "none"
+# Starts the commit id of a request that has not written.
+READ_ID_PREFIX = "read-"
 # A write is visible to everybody after 5 s. The rest covers what a response does while it is streamed.
 WRITING_COOKIE_AGE_S = 30
 MARKER_LENGTH = 12
@@ -64,17 +66,19 @@ class SessionCookies:
         self._tracks_reads = bool(cookies) or get_cookie_mode() == "all-readers"
         self.token = token or None
         self.needs_probe = self._has_lost_token or "writing" in cookies or observed_id != self._commit_id
+        self.has_unobserved_write = (
+            self._commit_id not in ("", observed_id) and not self._commit_id.startswith(READ_ID_PREFIX))
 
     def write_cookies(self, response: HttpResponse, scope: Scope) -> None:
         if not (self._tracks_reads or scope.has_written):
             return
         if scope.has_written or scope.has_uncovered_read:
-            self._set_cookie(response, "commit", str(uuid.uuid4()))
+            self._set_cookie(response, "commit", f"{'' if scope.has_written else READ_ID_PREFIX}{uuid.uuid4()}")
             self._set_cookie(response, "writing", "1", WRITING_COOKIE_AGE_S)
         session = scope.session
         # Read before the token, which must cover the observation.
         has_observed = session is not None and not session.has_unobserved_commits
-        token = self.token if session is None else session.latest_token
+        token = scope.get_token()
         if token == self.token and self.has_failed_token():
             self._write_session(response, "", has_observed=False)
         elif session is not None:

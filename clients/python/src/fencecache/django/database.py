@@ -12,18 +12,21 @@ from typing import Any
 
 from django.db import Error, connections, transaction
 
-from ..errors import RejectedError, UnavailableError
+from ..errors import HistoryChangedError, RejectedError, UnavailableError
 from .conf import get_settings
 
 Values = list[bytes | None]
+# The values, and a token that covers them and the session's. A database without a history has none.
+Answer = tuple[Values, str | None]
 # The keys, the session's token, and the result.
-Request = tuple[list[str], str | None, Future[Values]]
+Request = tuple[list[str], str | None, Future[Answer]]
 
 # A later answer is discarded, so no answer is older than this.
 TIMEOUT_S = 3
 IDLE_TIMEOUT_S = 1
 # An unknown key prefix, and an isolation level above read committed.
 REJECTION_STATES = {"22023", "25000"}
+LOST_COMMITS_STATE = "55H01"
 
 # A transaction holds a stronger lock than these on each table that it has written.
 SEES_CURRENT_ROWS_OR_HAS_WRITTEN = """
@@ -33,16 +36,16 @@ SEES_CURRENT_ROWS_OR_HAS_WRITTEN = """
          AND ARRAY(SELECT pg_partition_ancestors(relation)) || relation::regclass && %s::text[]::regclass[])"""
 
 
-def read_fallback(keys: list[str], token: str | None) -> Values:
+def read_fallback(keys: list[str], token: str | None) -> Answer:
     """Reads committed values on another connection than the application's, within MAX_FALLBACK_READS.
 
     It fails if the database has lost commits that `token` covers.
     """
     configured = get_settings()
     started_at_s = time.monotonic()
-    values = get_pool(configured.database, configured.max_fallback_reads).read_values(keys, token)
+    answer = get_pool(configured.database, configured.max_fallback_reads).read_values(keys, token)
     check_age(started_at_s)
-    return values
+    return answer
 
 
 def needs_transaction_read(table_names: list[str]) -> bool:
@@ -52,27 +55,28 @@ def needs_transaction_read(table_names: list[str]) -> bool:
         return bool(cursor.fetchone()[0])
 
 
-def read_in_transaction(keys: list[str]) -> Values:
+def read_in_transaction(keys: list[str], token: str | None) -> Answer:
     """Reads values with the open transaction's writes. A savepoint undoes the read's locks, settings and errors."""
     alias = get_settings().database
     started_at_s = time.monotonic()
     with transaction.atomic(alias), connections[alias].cursor() as cursor:
         try:
-            values = query_values(cursor, keys, max_reader_count=None)
+            answer = query_values(cursor, keys, max_reader_count=None, token=token)
         except Error as error:
+            if get_sql_state(error) == LOST_COMMITS_STATE:
+                raise HistoryChangedError(str(error)) from error
             raise translate_error("a transaction that has written reads views from the database", error) from error
         transaction.set_rollback(True, alias)
     check_age(started_at_s)
-    return values
+    return answer
 
 
-def query_values(cursor: Any, keys: list[str], max_reader_count: int | None, token: str | None = None) -> Values:
+def query_values(cursor: Any, keys: list[str], max_reader_count: int | None, token: str | None) -> Answer:
     cursor.execute(f"SET LOCAL statement_timeout = '{TIMEOUT_S}s'")
     cursor.execute("SELECT fencecache.read_values(%s::text[], %s::integer)", [keys, max_reader_count])
     values = [None if value is None else bytes(value) for value, in cursor.fetchall()]
-    if token is not None:
-        cursor.execute("SELECT fencecache.require_token_position(%s)", [token])
-    return values
+    cursor.execute("SELECT fencecache.require_token_position(%s), fencecache.export_token()", [token])
+    return values, cursor.fetchone()[1]
 
 
 def check_age(started_at_s: float) -> None:
@@ -102,7 +106,7 @@ class WorkerPool:
         self.permits = threading.BoundedSemaphore(max_read_count)
         self.idle_workers: list[Worker] = []
 
-    def read_values(self, keys: list[str], token: str | None) -> Values:
+    def read_values(self, keys: list[str], token: str | None) -> Answer:
         if not self.permits.acquire(blocking=False):
             raise UnavailableError(
                 f"the cache is unavailable, and MAX_FALLBACK_READS={self.max_read_count} reads are running")
@@ -133,9 +137,9 @@ class Worker(threading.Thread):
         self._socket: socket.socket | None = None
         self._socket_lock = threading.Lock()
 
-    def read_values(self, keys: list[str], token: str | None) -> Values:
+    def read_values(self, keys: list[str], token: str | None) -> Answer:
         """The caller has removed this worker from `idle_workers`, or has started it."""
-        result: Future[Values] = Future()
+        result: Future[Answer] = Future()
         self._requests.put((keys, token, result))
         is_reusable = False
         try:
@@ -178,7 +182,7 @@ class Worker(threading.Thread):
                 self._pool.idle_workers.remove(self)
                 return None
 
-    def _query_values(self, connection: Any, keys: list[str], token: str | None) -> Values:
+    def _query_values(self, connection: Any, keys: list[str], token: str | None) -> Answer:
         if self._socket is None:
             connection.ensure_connection()
             with self._socket_lock:
@@ -190,9 +194,9 @@ class Worker(threading.Thread):
             cursor.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED")
             # Otherwise a suspended process would keep the read's locks.
             cursor.execute(f"SET LOCAL idle_in_transaction_session_timeout = '{TIMEOUT_S}s'")
-            values = query_values(cursor, keys, self._pool.max_read_count, token)
+            answer = query_values(cursor, keys, self._pool.max_read_count, token)
             transaction.set_rollback(True, connection.alias)
-        return values
+        return answer
 
     def _close_socket(self) -> None:
         """Makes a blocked call of the connection fail."""

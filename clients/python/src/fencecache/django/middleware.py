@@ -11,6 +11,7 @@ from django.core.signals import request_finished, request_started
 from django.http import HttpRequest, HttpResponse
 
 from ..errors import HistoryChangedError, OverloadedError, UnavailableError
+from .conf import get_settings
 from .cookies import SessionCookies, get_cookie_mode
 from .recent_requests import RecentRequests
 from .scope import Scope, thread_state
@@ -46,6 +47,9 @@ class OwnEditsMiddleware:
                 # No cookie can follow the headers, so these must assume that the body reads.
                 if request.method != "HEAD" and response.status_code not in STATUS_CODES_WITHOUT_BODY:
                     scope.has_uncovered_read = True
+                    # Only a token that covers the user's edit can reveal its loss after the body has shown it.
+                    if get_settings().url and (scope.has_written or cookies.has_unobserved_write):
+                        scope.get_session().try_observe_commits()
                 chunks = response.streaming_content
                 response.streaming_content = (
                     bind_async_chunks(scope, chunks) if response.is_async else bind_sync_chunks(scope, chunks))

@@ -1,13 +1,14 @@
 """Chooses between the cache and the primary for each read of a view."""
 
 import time
+from collections.abc import Callable
 from typing import Any
 
 from ..client import parse_json
-from ..errors import UnavailableError
+from ..errors import HistoryChangedError, UnavailableError
 from .conf import get_settings
-from .database import Values, needs_transaction_read, read_fallback, read_in_transaction
-from .scope import get_client, get_current_scope, record_database_read
+from .database import Answer, Values, needs_transaction_read, read_fallback, read_in_transaction
+from .scope import Scope, get_client, get_current_scope, record_database_read
 
 # After the cache has failed, waiting for it in each read would delay the request.
 CACHE_RETRY_DELAY_S = 5
@@ -21,9 +22,7 @@ def read_json(keys: list[str], table_names: list[str]) -> list[Any]:
 def read_values(keys: list[str], table_names: list[str]) -> Values:
     scope = get_current_scope()
     if scope is not None and scope.has_uncommitted_write() and needs_transaction_read(table_names):
-        values = read_in_transaction(keys)
-        record_database_read()
-        return values
+        return read_database(read_in_transaction, keys, scope)
     if scope is None or time.monotonic() >= scope.falls_back_until_s:
         try:
             found = get_client().get_many(keys)
@@ -33,7 +32,19 @@ def read_values(keys: list[str], table_names: list[str]) -> Values:
                 raise
             if scope is not None:
                 scope.falls_back_until_s = time.monotonic() + CACHE_RETRY_DELAY_S
+    return read_database(read_fallback, keys, scope)
+
+
+def read_database(read: Callable[[list[str], str | None], Answer], keys: list[str], scope: Scope | None) -> Values:
+    """Passes the token of `scope` to `read`, and replaces it with that of the answer."""
     try:
-        return read_fallback(keys, None if scope is None else scope.get_session().latest_token)
+        values, token = read(keys, None if scope is None else scope.get_token())
+    except HistoryChangedError:
+        if scope is not None:
+            scope.get_session().acknowledge_history_change()
+        raise
     finally:
         record_database_read()
+    if scope is not None and token is not None:
+        scope.get_session().replace_token(token)
+    return values

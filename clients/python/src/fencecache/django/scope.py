@@ -7,7 +7,7 @@ scope that is active in the process.
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from typing import Any
 
@@ -16,7 +16,7 @@ from django.db import connections
 from django.db.backends.signals import connection_created
 
 from ..client import Client, Session
-from ..errors import HistoryChangedError, InvalidTokenError
+from ..errors import FenceCacheError, HistoryChangedError, InvalidTokenError
 from ..writes import Command
 from .conf import get_settings, get_shared_client
 from .path_changes import set_verified_views
@@ -31,6 +31,21 @@ class RequestSession(Session):
 
     scope: "Scope"
 
+    def replace_token(self, token: str) -> None:
+        """`token` must cover the session's."""
+        with self._lock:
+            self._token = token
+
+    def try_observe_commits(self) -> None:
+        """Probes if the next read would. A failure keeps the token, so that a read reports it."""
+        self.scope.prepare_read()
+        with suppress(FenceCacheError):
+            super()._run_call([], is_commit=False)
+
+    def acknowledge_history_change(self) -> None:
+        self.scope.on_history_change()
+        self.discard_token()
+
     def _run_call(self, commands: list[Command], is_commit: bool) -> list[Any]:
         if is_commit:
             self.scope.has_written = True
@@ -39,8 +54,7 @@ class RequestSession(Session):
         try:
             return super()._run_call(commands, is_commit)
         except HistoryChangedError:
-            self.scope.on_history_change()
-            self.discard_token()
+            self.acknowledge_history_change()
             raise
         except InvalidTokenError:
             self.discard_token()
@@ -123,7 +137,10 @@ class Scope:
             if self.session is not None:
                 self.session.record_database_commit()
 
-    def get_session(self) -> Session:
+    def get_token(self) -> str | None:
+        return self._token if self.session is None else self.session.latest_token
+
+    def get_session(self) -> RequestSession:
         with self._lock:
             if self.session is None:
                 shared = get_shared_client()

@@ -2,12 +2,16 @@ package dev.fencecache.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.client.engine.freshness.SessionToken;
 import dev.fencecache.client.exception.FreshnessUnprovenException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.core.cluster.Role;
+import java.nio.ByteBuffer;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,6 +139,45 @@ class LostSqlCommitTest {
     session.recordDatabaseCommit();
 
     assertThat(cluster.readText(session, "a")).isEqualTo("newer");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsUnprobedCommitOfTokenUntilProbe(boolean isRestart) {
+    Session resumed = cluster.startClient().resumeSession(createUnprobedToken());
+    forkHistory(isRestart ? oldPosition : commitPosition, isRestart);
+    String exported = resumed.exportToken();
+
+    assertThat(SessionToken.parse(exported).findHighestFloor().position()).isEqualTo(oldPosition);
+    assertThat(cluster.readText(resumed, "a")).isEqualTo(isRestart ? "old" : "new");
+    assertThat(resumed.exportToken()).isNotEqualTo(exported);
+  }
+
+  @Test
+  void reportsLostUnprobedCommitOfTokenUntilAcknowledged() {
+    String token = createUnprobedToken();
+    forkHistory(oldPosition, /* isRestart= */ false);
+    FenceCacheClient client = cluster.startClient();
+
+    // Each export must keep the loss, before and after the first call has detected it.
+    Session resumed = client.resumeSession(token);
+    for (int pass = 0; pass < 2; pass++) {
+      resumed = client.resumeSession(resumed.exportToken());
+      assertThat(cluster.awaitFailure(resumed.getAsync("a")))
+          .isInstanceOf(HistoryChangedException.class);
+    }
+    assertThat(resumed.acknowledgeHistoryChange()).isTrue();
+    assertThat(cluster.readText(resumed, "a")).isEqualTo("old");
+  }
+
+  /** Returns what the SQL function {@code export_token} returns before the commit's round. */
+  private String createUnprobedToken() {
+    ByteBuffer bytes = ByteBuffer.allocate(33).put((byte) 1);
+    bytes.putLong(SessionToken.parse(session.exportToken()).historyId());
+    bytes.putLong(oldPosition).putLong(commitPosition).putInt(0);
+    var checksum = new CRC32C();
+    checksum.update(bytes.array(), 0, bytes.position());
+    return Base64.getUrlEncoder().encodeToString(bytes.putInt((int) checksum.getValue()).array());
   }
 
   private void forkHistory(long fork, boolean isRestart) {

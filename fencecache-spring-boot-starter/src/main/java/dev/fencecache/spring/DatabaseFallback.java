@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class DatabaseFallback {
   private static final String QUERY =
       "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SELECT * FROM fencecache.read_values(?, ?);"
-          + " SELECT fencecache.require_token_position(?)";
+          + " SELECT fencecache.require_token_position(?), fencecache.export_token()";
 
   // Invariant: below the staleness bound. An answer is at most this old when the caller gets it.
   private static final int TIMEOUT_SECONDS = 3;
@@ -46,6 +46,9 @@ final class DatabaseFallback {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final String INVALID_KEY_STATE = "22023";
   private static final String READER_LIMIT_STATE = "53400";
+
+  /** {@code token} covers the values and the session's token. It is null without a history. */
+  private record Answer(List<byte @Nullable []> values, @Nullable String token) {}
 
   private final FenceCacheClient client;
   private final DataSource dataSource;
@@ -89,17 +92,17 @@ final class DatabaseFallback {
     if (!readPermits.tryAcquire()) {
       throw createOverload();
     }
-    List<byte @Nullable []> values = awaitValues(keys, session.findToken());
+    Answer answer = awaitValues(keys, session.findToken());
     hasLoggedFailure.set(false);
-    session.recordDatabaseRead();
-    return values;
+    session.recordDatabaseRead(answer.token());
+    return answer.values();
   }
 
   /** Releases the caller's permit once the query has ended, which can be after the timeout. */
-  private List<byte @Nullable []> awaitValues(List<String> keys, @Nullable String token) {
+  private Answer awaitValues(List<String> keys, @Nullable String token) {
     long startNanos = clock.getAsLong();
     try {
-      List<byte @Nullable []> values =
+      Answer answer =
           CompletableFuture.supplyAsync(() -> queryValues(keys, token), threads)
               .whenComplete((result, error) -> readPermits.release())
               .copy()
@@ -109,7 +112,7 @@ final class DatabaseFallback {
       if (clock.getAsLong() - startNanos > TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS)) {
         throw createTimeout();
       }
-      return values;
+      return answer;
     } catch (CompletionException e) {
       if (e.getCause() instanceof TimeoutException) {
         throw createTimeout();
@@ -139,7 +142,7 @@ final class DatabaseFallback {
   }
 
   /** Runs on another thread, because a data source can return the calling thread's transaction. */
-  private List<byte @Nullable []> queryValues(List<String> keys, @Nullable String token) {
+  private Answer queryValues(List<String> keys, @Nullable String token) {
     try (Connection recorded = dataSource.getConnection()) {
       var connection =
           (Connection) Objects.requireNonNull(RecordingConnection.unwrapProxy(recorded));
@@ -160,7 +163,10 @@ final class DatabaseFallback {
             values.add(rows.getBytes(1));
           }
         }
-        return values;
+        statement.getMoreResults();
+        try (ResultSet row = statement.getResultSet()) {
+          return new Answer(values, row.next() ? row.getString(2) : null);
+        }
       } finally {
         if (!connection.isClosed()) {
           connection.rollback();

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -39,6 +40,9 @@ import org.springframework.util.function.SingletonSupplier;
  */
 final class SessionCookies {
   private static final String NO_OBSERVED_ID = "none";
+
+  // Starts the commit id of a request that has not written.
+  private static final String READ_ID_PREFIX = "read-";
   private static final Pattern COOKIE_SYNTAX = Pattern.compile("([^=]+)=\"?([\\w.-]{1,1024})\"?");
   private static final int MARKER_LENGTH = 12;
   private static final Pattern MARKER_SYNTAX = Pattern.compile("[0-9a-f]{" + MARKER_LENGTH + "}");
@@ -60,6 +64,7 @@ final class SessionCookies {
   private final List<String> sessionValues;
   private final List<String> markers;
   private final boolean hasLostToken;
+  private final boolean hasUnobservedWrite;
   private final @Nullable String failedToken;
   private final UserSession session;
   private final boolean tracksReads;
@@ -67,6 +72,7 @@ final class SessionCookies {
 
   private volatile boolean secure;
   private volatile boolean isStreamed;
+  private boolean hasWriteId;
   private List<String> commitHeaders = List.of();
   private List<String> sessionHeaders = List.of();
   private String encodedSessionValue = "";
@@ -107,6 +113,8 @@ final class SessionCookies {
             () -> client,
             token,
             hasLostToken || followsWritingRequest || !observedId.equals(commitId));
+    hasUnobservedWrite =
+        !(commitId.isEmpty() || commitId.equals(observedId) || commitId.startsWith(READ_ID_PREFIX));
     int senderHash = MarkerLimiter.hashSender(request);
     failedToken = !token.isEmpty() && failedTokens.containsToken(senderHash, token) ? token : null;
     session.setHistoryChangeListener(() -> failedTokens.recordToken(senderHash, token));
@@ -135,7 +143,12 @@ final class SessionCookies {
 
   /** No cookie can follow the headers, so these must assume that the rest of the body reads. */
   void markStreamed() {
+    boolean isFirstCall = !isStreamed;
     isStreamed = true;
+    // Only a token that covers the user's edit can reveal its loss after the body has shown it.
+    if (isFirstCall && (hasUnobservedWrite || session.hasRecordedCommits())) {
+      session.tryObserveCommits();
+    }
   }
 
   UserSession getSession() {
@@ -148,20 +161,23 @@ final class SessionCookies {
       return;
     }
     // No token covers a read of the database, just as none covers a write in SQL.
-    if (commitHeaders.isEmpty()
-        && (session.hasRecordedCommits()
-            || (tracksReads && (isStreamed || session.hasReadDatabase())))) {
+    boolean hasWritten = session.hasRecordedCommits();
+    if (hasWritten
+        ? !hasWriteId
+        : (commitHeaders.isEmpty() && tracksReads && (isStreamed || session.hasReadDatabase()))) {
+      hasWriteId = hasWritten;
       commitHeaders =
           formatHeaders(
               List.of(
-                  createCookie("commit", UUID.randomUUID().toString()),
+                  createCookie("commit", (hasWritten ? "" : READ_ID_PREFIX) + UUID.randomUUID()),
                   createCookie("writing", "1").maxAge(WRITING_MAX_AGE)));
     }
     Session used = session.findUsedSession();
-    if (used != null && (tracksReads || !commitHeaders.isEmpty() || used.hasStartedCommit())) {
+    if ((used != null || session.hasReadDatabase())
+        && (tracksReads || !commitHeaders.isEmpty() || (used != null && used.hasStartedCommit()))) {
       // Read before the token, which must cover the observation.
-      boolean hasObserved = !used.hasUnobservedCommits();
-      String token = used.exportToken();
+      boolean hasObserved = used != null && !used.hasUnobservedCommits();
+      String token = Objects.requireNonNullElse(session.findToken(), "");
       if (!token.equals(failedToken)) {
         updateSessionHeaders(token, hasObserved);
       }

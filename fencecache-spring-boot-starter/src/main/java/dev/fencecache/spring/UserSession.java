@@ -2,6 +2,7 @@ package dev.fencecache.spring;
 
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.Session;
+import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.InvalidTokenException;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.apache.commons.logging.LogFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,9 @@ final class UserSession {
   private volatile boolean hasReadDatabase;
   private volatile boolean isWriting;
   private volatile @Nullable Session session;
+
+  // From a read of the database. It replaces the session's token until the session has probed.
+  private volatile @Nullable String databaseToken;
   private volatile Runnable historyChangeListener = () -> {};
 
   /**
@@ -56,20 +61,41 @@ final class UserSession {
     startsWithProbe = true;
     Session current = session;
     if (current != null) {
+      if (!current.hasUnobservedCommits()) {
+        databaseToken = null;
+      }
       current.recordDatabaseCommit();
     }
   }
 
-  /** Keeps later reads from returning an older value than one just read from the primary. */
-  void recordDatabaseRead() {
+  /**
+   * Keeps later reads from silently returning an older value than one just read from the primary.
+   *
+   * @param newToken covers that value and the result of {@link #findToken}
+   */
+  synchronized void recordDatabaseRead(@Nullable String newToken) {
     hasReadDatabase = true;
     requireProbe();
+    databaseToken = newToken;
   }
 
   /** Assumes that this request can commit at any time, without a call of {@link #recordCommit}. */
   void markWriting() {
     isWriting = true;
     recordCommit();
+  }
+
+  /** Probes if the next read would. A failure keeps the token, so that a read reports it. */
+  void tryObserveCommits() {
+    Session current = prepareSession();
+    try {
+      if (current.hasUnobservedCommits()) {
+        current.observeDatabaseCommits();
+      }
+    } catch (FenceCacheException | IllegalStateException e) {
+      // The second means that the caller is the client's event loop, which must not block.
+      LogFactory.getLog(UserSession.class).debug("the probe before the headers failed", e);
+    }
   }
 
   void setHistoryChangeListener(Runnable listener) {
@@ -92,6 +118,10 @@ final class UserSession {
   /** Returns a token for what the user has seen, without starting a session. */
   @Nullable String findToken() {
     Session current = findUsedSession();
+    String newToken = databaseToken;
+    if (newToken != null && (current == null || current.hasUnobservedCommits())) {
+      return newToken;
+    }
     return current == null ? token : current.exportToken();
   }
 
@@ -125,6 +155,7 @@ final class UserSession {
   void acknowledgeHistoryChange(Throwable error) {
     if (Refusals.findRefusal(error) instanceof HistoryChangedException) {
       historyChangeListener.run();
+      databaseToken = null;
       Session current = session;
       if (current != null) {
         current.acknowledgeHistoryChange();
@@ -136,7 +167,7 @@ final class UserSession {
   private Session prepareSession() {
     Session current = getSession();
     if (isWriting) {
-      current.recordDatabaseCommit();
+      requireProbe();
     }
     return current;
   }
@@ -164,7 +195,7 @@ final class UserSession {
 
   private @Nullable Session tryResumeSession(FenceCacheClient owner) {
     try {
-      return owner.resumeSession(token);
+      return owner.resumeSession(databaseToken == null ? token : databaseToken);
     } catch (InvalidTokenException e) {
       return null;
     }

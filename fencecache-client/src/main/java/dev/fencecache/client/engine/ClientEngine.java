@@ -411,7 +411,8 @@ public final class ClientEngine {
       callback.onFailure(e);
       return;
     }
-    submitProbe(session, /* timeoutNanos= */ 0, session.getUnverifiedFloor(), callback);
+    LogPosition floor = session.hasUnprobedToken() ? null : session.getUnverifiedFloor();
+    submitProbe(session, /* timeoutNanos= */ 0, floor, callback);
   }
 
   /**

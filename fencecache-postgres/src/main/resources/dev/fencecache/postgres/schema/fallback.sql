@@ -89,6 +89,7 @@ DECLARE
   bytes bytea;
   token_history_id bigint;
   highest_floor numeric;
+  covering_position bigint;
 BEGIN
   IF token !~ '^A[Q-Za-f][A-Za-z0-9_-]+$' OR length(token) < 28 OR length(token) % 16 <> 12 THEN
     RETURN;
@@ -98,15 +99,57 @@ BEGIN
   highest_floor := fencecache.decode_integer(substr(bytes, 10, 8))::numeric + (
     SELECT coalesce(max(fencecache.decode_integer(substr(bytes, start, 4))), 0)
       FROM generate_series(26, length(bytes) - 4, 12) start);
+  IF length(bytes) = 33 AND fencecache.decode_integer(substr(bytes, 26, 4)) = 0 THEN
+    covering_position := fencecache.decode_integer(substr(bytes, 18, 8));
+  END IF;
   -- Only a physical copy has a prefix of the log. Until a round has begun its history, it ends at the last batch.
   IF highest_floor > 0 AND NOT EXISTS (
-    SELECT FROM fencecache.history
-     WHERE database_identity = fencecache.get_database_identity() AND highest_floor <= CASE
-             WHEN id = token_history_id THEN (SELECT max(position) FROM fencecache.batch)
-             ELSE fork_positions[array_position(ancestor_ids, token_history_id)] END) THEN
-    RAISE object_not_in_prerequisite_state USING MESSAGE =
-      'the database may have lost commits that this session has seen; the cache reports that once it answers';
+    SELECT FROM fencecache.history, array_position(id || ancestor_ids, token_history_id) history_index
+     WHERE database_identity = fencecache.get_database_identity()
+       AND ((SELECT max(position) FROM fencecache.batch) || fork_positions)[history_index] >= CASE
+             -- Restarts keep the commits that have no position.
+             WHEN start_stamp = fencecache.get_timeline_stamp() AND history_index <= restart_count + 1 THEN highest_floor
+             ELSE greatest(highest_floor, covering_position) END) THEN
+    RAISE SQLSTATE '55H01' USING MESSAGE = 'the database may have lost commits that this session has seen';
   END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION fencecache.compute_crc32c(bytes bytea) RETURNS bytea LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+  remainder bigint := x'ffffffff'::bigint;
+BEGIN
+  FOR bit_index IN 0 .. 8 * length(bytes) - 1 LOOP
+    remainder := (remainder >> 1) # (((remainder # get_bit(bytes, bit_index)) & 1) * x'82f63b78'::bigint);
+  END LOOP;
+  RETURN substr(int8send(~remainder), 5);
+END $$;
+
+-- Returns a token that reveals the loss of a commit that read_values has returned, or NULL if no history has begun in
+-- this database. It follows require_token_position, and then covers that token too.
+CREATE OR REPLACE FUNCTION fencecache.export_token() RETURNS text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_sort = off SET jit = off AS $$
+DECLARE
+  -- More than append_batch adds to the position.
+  max_batch_length CONSTANT integer := 1000;
+  -- The snapshot of a running round can precede the read. That of a later round cannot.
+  is_round_running CONSTANT boolean := EXISTS (
+    SELECT FROM pg_locks
+     WHERE (locktype, database, classid, objid, objsubid)
+         = ('advisory', fencecache.get_database_id(), 'fencecache.batch'::regclass::oid, 0, 2));
+  bytes bytea;
+BEGIN
+  SELECT decode('01', 'hex') || int8send(head.history_id) || int8send(head.position) || CASE
+           -- Before a promoted server's first round, the promotion that preceded the read would count as its loss.
+           WHEN start_stamp = fencecache.get_timeline_stamp()
+            AND (EXISTS (SELECT FROM fencecache.list_writes(head.snapshot, pg_current_snapshot(), page_size => 1))
+                 OR EXISTS (TABLE fencecache.bulk_write) OR EXISTS (TABLE fencecache.listing_change))
+           THEN int8send(head.position + CASE WHEN is_round_running THEN max_batch_length ELSE 1 END) || int4send(0)
+           ELSE '' END
+    INTO bytes
+    FROM fencecache.history, (SELECT * FROM fencecache.batch ORDER BY position DESC LIMIT 1) head
+   WHERE id = head.history_id AND database_identity = fencecache.get_database_identity();
+  RETURN CASE WHEN bytes IS NOT NULL THEN
+    translate(encode(bytes || fencecache.compute_crc32c(bytes), 'base64'), '+/', '-_') END;
 END $$;
 
 -- Returns each key's value as the cache does, or NULL for "no such row". Its locks and settings last until the

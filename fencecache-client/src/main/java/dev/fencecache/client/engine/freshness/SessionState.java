@@ -34,6 +34,9 @@ public final class SessionState {
   private @Nullable LogPosition unverifiedFloor;
   private volatile boolean tokenRefused;
 
+  // The session's token until it is verified, if it has commits that no floor can stand for.
+  private volatile @Nullable SessionToken unprobedToken;
+
   // Stands for the session's commits in plain SQL until a floor covers them.
   private @Nullable CommitBound commitBound;
   private long commitCount;
@@ -51,6 +54,7 @@ public final class SessionState {
     this.historyId = token.historyId();
     this.floors = new KeyFloors(token.baseFloor(), maxKeyCount);
     this.unverifiedFloor = token.findHighestFloor();
+    this.unprobedToken = token.hasUnprobedCommits() ? token : null;
     for (SessionToken.KeyFloor floor : token.keyFloors()) {
       floors.raiseFloor(floor.keyHash(), floor.position(), 0);
     }
@@ -192,6 +196,11 @@ public final class SessionState {
     return unverifiedFloor;
   }
 
+  /** Returns whether only a probe that is sent from now on can verify the session's token. */
+  public boolean hasUnprobedToken() {
+    return unprobedToken != null;
+  }
+
   public void markTokenRefused() {
     tokenRefused = true;
   }
@@ -205,7 +214,15 @@ public final class SessionState {
     long stamp = lock.writeLock();
     try {
       unverifiedFloor = null;
-      if (historyId == window.historyId) {
+      SessionToken token = unprobedToken;
+      unprobedToken = null;
+      if (token != null) {
+        if (token.mayHaveLostUnprobedCommits(window.lineage)) {
+          historyId = LOST_HISTORY;
+        } else if (tryEnterHistoryLocked(window)) {
+          floors.raiseBaseFloor(window.getNewestPosition());
+        }
+      } else if (historyId == window.historyId) {
         floors.raiseBaseFloor(window.openingPosition);
       }
     } finally {
@@ -321,6 +338,10 @@ public final class SessionState {
   public SessionToken createToken(ProbeWindow window, @Nullable LogPosition minimum) {
     long stamp = lock.readLock();
     try {
+      SessionToken token = unprobedToken;
+      if (token != null) {
+        return token;
+      }
       if (minimum != null && !window.lineage.containsPosition(minimum)) {
         return new SessionToken(minimum.historyId(), minimum.position(), List.of());
       }

@@ -1,6 +1,7 @@
 package dev.fencecache.client.engine.freshness;
 
 import dev.fencecache.client.exception.InvalidTokenException;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -13,7 +14,11 @@ import java.util.zip.CRC32C;
  * A session's floors as text: URL-safe Base64 of a format version, {@code historyId}, {@code
  * baseFloor}, pairs of key hash and distance from {@code baseFloor}, and a checksum. The checksum
  * detects truncation, which would silently lose floors. It does not authenticate: positions are
- * verified against a probe. The SQL function {@code require_token_position} parses it too.
+ * verified against a probe.
+ *
+ * <p>The SQL functions of the fallback parse and create it too. Their token can stand for commits
+ * that have no position yet. It then has one pair, with distance 0 and the <em>covering
+ * position</em> in place of a hash. A history that shares that position has those commits.
  */
 public record SessionToken(long historyId, long baseFloor, List<KeyFloor> keyFloors) {
   private static final byte FORMAT_VERSION = 1;
@@ -89,6 +94,18 @@ public record SessionToken(long historyId, long baseFloor, List<KeyFloor> keyFlo
   /** Returns whether the token was exported before its client's first probe, and covers nothing. */
   public boolean isEmpty() {
     return historyId == LogPosition.NO_HISTORY;
+  }
+
+  /** Returns whether the token stands for commits after {@code baseFloor}, and so needs a probe. */
+  boolean hasUnprobedCommits() {
+    return keyFloors.size() == 1 && keyFloors.get(0).position() == baseFloor;
+  }
+
+  /** Returns whether the history of {@code lineage} can lack one of the unprobed commits. */
+  boolean mayHaveLostUnprobedCommits(Lineage lineage) {
+    long coveringPosition = keyFloors.get(0).keyHash();
+    return !(lineage.isSameServer(historyId)
+        || lineage.containsPosition(new LogPosition(historyId, coveringPosition)));
   }
 
   public LogPosition findHighestFloor() {

@@ -223,6 +223,10 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
     if (floor == null) {
       return true;
     }
+    if (probeCount == 0 && session.hasUnprobedToken()) {
+      awaitProbe();
+      return false;
+    }
     boolean sameHistory = floor.historyId() == window.historyId;
     // Either side of a mismatch can be outdated; a probe sent after the token arrived decides.
     if (sameHistory
