@@ -170,6 +170,11 @@ def test_sorts_merged_rows_of_embed_by_selected_column(shelves: list[Shelf], der
     assert list(derive_query(ShelfPage.get(pk=shelves[0].pk).items)) == expected
 
 
+def test_counts_slice_of_grouped_embed(shelves: list[Shelf]) -> None:
+    items = ShelfPage.get(pk=shelves[0].pk).items
+    assert items.values("flag").annotate(row_count=Count("pk")).values_list("row_count")[:1].count() == 1
+
+
 def test_matches_no_row_for_argument_that_field_cannot_parse() -> None:
     assert [KEYED[0].get(shelf=argument) for argument in ["x", object()]] == [[], []]
 

@@ -13,12 +13,12 @@ class RowOrderBy(OrderBy):  # type: ignore[misc]
         return []
 
     def as_sql(self, compiler: Any, connection: Any, **options: Any) -> Any:
-        if isinstance(self.expression, Col) and can_merge_values(compiler.query, self.expression):
+        if isinstance(self.expression, Col) and can_merge_values(compiler, self.expression):
             return "NULL::integer ASC", []
         return super().as_sql(compiler, connection, **options)
 
 
-def can_merge_values(query: Any, column: Any) -> bool:
+def can_merge_values(compiler: Any, column: Any) -> bool:
     """Returns whether GROUP BY or DISTINCT can merge unequal values of `column`. DISTINCT ON is not affected."""
     def lacks_column_and_primary_key(expressions: Any) -> bool:
         sources = (expression.source if isinstance(expression, Ref) else expression for expression in expressions)
@@ -26,8 +26,9 @@ def can_merge_values(query: Any, column: Any) -> bool:
             isinstance(source, Col) and source.alias == column.alias
             and (source.target.primary_key or source.target == column.target) for source in sources)
 
-    # Django adds the selected columns to GROUP BY.
-    selected = [*query.select, *query.annotation_select.values()]
+    query = compiler.query
+    # Django adds these to GROUP BY. In the subquery of count(), query.select can have further columns.
+    selected = [expression for expression, _, _ in compiler.select or ()]
     return bool(
         (isinstance(query.group_by, tuple) and lacks_column_and_primary_key([*query.group_by, *selected]))
         or (query.distinct and not query.distinct_fields and not query.default_cols
