@@ -1,6 +1,7 @@
 import subprocess
 
 import psycopg
+import pytest
 import redis
 from harness import Cluster, Database, expect_failure
 from harness.gateway import put_value
@@ -8,8 +9,9 @@ from harness.gateway import put_value
 POOLER_URL = "postgresql://127.0.0.1:6432/postgres?user=postgres"
 
 
-@expect_failure("commits wait in the queue of the pooler")
-def test_commit_succeeds_while_application_fills_pool(database: Database, cluster: Cluster) -> None:
+@expect_failure("statements wait in the queue of the pooler")
+@pytest.mark.parametrize("call", ["commit", "miss"])
+def test_call_succeeds_while_application_fills_pool(database: Database, cluster: Cluster, call: str) -> None:
     settings_file = database.directory / "pgbouncer.ini"
     settings_file.write_text("\n".join([
         "[databases]", f"postgres = host=127.0.0.1 port={database.port} user=postgres",
@@ -17,16 +19,17 @@ def test_commit_succeeds_while_application_fills_pool(database: Database, cluste
         "default_pool_size = 1", "ignore_startup_parameters = extra_float_digits"]))
     with subprocess.Popen(["/usr/sbin/pgbouncer", "--quiet", settings_file], user="postgres") as pooler:
         try:
-            database.run_sql("CREATE TABLE product (id int PRIMARY KEY)")
+            database.run_sql("CREATE TABLE product (id int PRIMARY KEY); INSERT INTO product VALUES (2)")
             cluster.run_command("postgres", "install", "--url", database.url, "--table", "product")
             cluster.start_nodes("--postgres-url", f"jdbc:{POOLER_URL}")
             with psycopg.connect(POOLER_URL, prepare_threshold=None) as connection:
                 connection.execute("SELECT 1")
                 try:
-                    version = put_value(cluster.connect_gateway(), "product:1", "{}")
+                    gateway = cluster.connect_gateway()
+                    result = put_value(gateway, "product:1", "{}") if call == "commit" else gateway.get("product:2")
                 except redis.ResponseError:
-                    version = None
+                    result = None
         finally:
             pooler.kill()
 
-    assert version is not None
+    assert result is not None

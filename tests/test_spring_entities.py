@@ -113,6 +113,19 @@ def test_ambiguous_value_equals_that_of_hibernate_or_is_refused(
     assert "refusal" in result or result["actual"] == result["expected"]
 
 
+@expect_failure("the template sees only the interceptors of the session factory")
+def test_entity_of_session_with_own_interceptor_equals_that_of_hibernate_or_is_refused(
+    directory: Path, database: Database, cluster: Cluster
+) -> None:
+    with (
+        run_entity_shop(directory, database, cluster, boot_version=3) as browser,
+        browser.open_response("/intercepted") as response,
+    ):
+        result = json.load(response)
+
+    assert "refusal" in result or result["actual"] == result["expected"]
+
+
 @pytest.mark.parametrize("boot_version, setting", [(3, "interceptor"), (4, "session_scoped_interceptor")])
 def test_intercepted_entity_is_refused(
     directory: Path, database: Database, cluster: Cluster, boot_version: int, setting: str

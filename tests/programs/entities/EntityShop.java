@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 import javax.sql.DataSource;
 import org.hibernate.Hibernate;
 import org.hibernate.Interceptor;
+import org.hibernate.Session;
+import org.hibernate.SessionFactory;
 import org.hibernate.boot.model.naming.CamelCaseToUnderscoresNamingStrategy;
 import org.hibernate.boot.model.naming.Identifier;
 import org.hibernate.engine.jdbc.env.spi.JdbcEnvironment;
@@ -72,6 +74,18 @@ public record EntityShop(FenceCacheTemplate cache, EntityManagerFactory factory,
   String readTitleWhileHoldingConnection() throws SQLException {
     try (Connection connection = dataSource.getConnection()) {
       return cache.get("product:1", ScalarTypes.class).orElseThrow().title;
+    }
+  }
+
+  /** Reads one entity from the cache, and through a session that has its own interceptor. */
+  @GetMapping("/intercepted")
+  Map<String, String> readTitleInInterceptedSession() {
+    SessionFactory sessions = factory.unwrap(SessionFactory.class);
+    try (Session session = sessions.withOptions().interceptor(new TitleInterceptor()).openSession()) {
+      String expected = session.find(ScalarTypes.class, 1L).title;
+      return Map.of("actual", cache.get("product:1", ScalarTypes.class).orElseThrow().title, "expected", expected);
+    } catch (TypeMismatchDataAccessException e) {
+      return Map.of("refusal", e.getCause().getMessage());
     }
   }
 
