@@ -38,7 +38,7 @@ None showed a lost write or a wrong answer in a documented use. 14 of the script
 
 Except in the scripts with full-size data, the JVMs mostly ran without the optimizing compiler, to save CPU.
 
-The scripts that promote a standby beside a running primary now all end at one check: the unconfirmed server refuses the write. They tested the detection of standbys, which is gone, so they say less than they did. The one with a writer endpoint ran with `fenced`, and had no stale read or lost commit.
+The scripts that promote a standby beside a running primary now all end at one check: the unconfirmed server refuses the write. They tested the detection of standbys, which is gone, so they say less than they did. [Expected failures](removed-failover-tests.md) show the rest. The one with a writer endpoint ran with `fenced`, and had no stale read or lost commit.
 
 ### What misled
 
