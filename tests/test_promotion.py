@@ -167,6 +167,24 @@ def test_reverted_server_gives_no_stale_read(
             database.start_server()
 
 
+@expect_failure("no running origin has seen the successor, and the old primary was down while one had")
+def test_replaced_server_gives_no_stale_read_after_all_origins_restart(
+        database: Database, copy: Database, cluster: Cluster) -> None:
+    start_with_standby(database, copy, cluster)
+    database.stop_server()
+    try:
+        copy.run_program("pg_ctl", "promote")
+        copy.run_sql(CONFIRM_SQL)
+        retry_put(cluster, "product:1", '{"title": "Desk"}')
+        cluster.stop_nodes()
+        copy.stop_server()
+    finally:
+        database.start_server()
+
+    if cluster.run_command("up", check=False).returncode == 0:
+        assert b"Lamp" not in retry_command(cluster, "GET", "product:1")
+
+
 @expect_failure("the successor cannot know that it has every write of a round that it lacks")
 def test_token_survives_failover_that_loses_only_round(database: Database, copy: Database, cluster: Cluster) -> None:
     start_with_standby(database, copy, cluster)
