@@ -61,7 +61,7 @@ Over TLS, nginx's cache did not fill within the warm-up, so it has no figure.
 
 `POST /v1/sync` ignored its request's token. A token that covered a lost commit was thereby exchanged for a valid one, and its session went back without `HISTORYCHANGED`.
 
-Of 18 mutants of the loops, the host session and HTTP, seven survived. Five now have tests. Two still survive and are not in the catalog: a connection that moves with a command pending, and an answer that is delivered on the client's loop. The host gateway's lock has only black-box tests, which the catalog cannot name.
+Of 18 mutants of the loops, the host session and HTTP, seven survived. All now have tests. The host gateway's lock has only black-box tests, which the catalog cannot name.
 
 ## Measuring
 
