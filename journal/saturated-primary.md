@@ -53,6 +53,30 @@ The capacity is measured first, so another job's load moves the shares both ways
 
 `synchronous_standby` and `asynchronous_standby` freeze and stop the only standby, with and without its origin. No read failed in two runs of the first and one of the second.
 
+## What a probe waits for
+
+With 400 writers, a probe waits for the rest of one round and for all of the next, which starts at once. A round is one round trip with two transactions. In one run's samples, its backends were in `read_pages` for 47% of the time, mostly running or waiting for a CPU. They were in `append_batch` for 27%, and in a commit for up to 26%.
+
+The probes' timeouts discard no useful result. They fail the oldest callers, whereas the newest sample comes from the probe that just preceded the round. That one fails only if a single round takes 3.5 s, and the longest took 3.2 s. So the newest sample is at most as old as two consecutive rounds, and the stream's delay adds to that.
+
+Each figure below is one run on six cores of a machine with a load average of 50 to 140. Other jobs used the same cores, more so in the last row. A round's duration counts only rounds of over 50 ms on the primary's origin, and was not recorded in the first two runs.
+
+| Variant | Failed hits of about 620,000 | Median round, ms | Longest two consecutive rounds, s |
+|---|---|---|---|
+| Unchanged | 0, 1,519, 238, 551 | 445, 296 | 2.7, 4.3 |
+| The fallback origin stopped | 0, 0 | 253, 292 | 2.6, 2.4 |
+| The fallback answers no probe before it has loaded the log, while the origin answers pings | 8,880, 0, 10,129, 3,995 | 536, 386, 545, 590 | 3.8, 3.1, 3.0, 3.5 |
+
+Of the 2,308 failed hits in the first row, 1,663 were refused by the client's own event loop, and the others by the database's admission. None named a failed probe.
+
+The fallback is the likeliest obstacle, though two runs without it prove little. It took over two or three times in each run whose log was kept, because one round exceeded 1 s. A takeover loses work in three ways:
+
+- It loads the log from the checkpoint, which took up to 9 s, and a step-down discards that log. It answers probes meanwhile, and a relay streams from the origin that has answered last. The last row tried to prevent that. It showed no gain, so it was not kept.
+- Both origins run rounds, and each waits for the other's lock and reads the same pages.
+- That wait can reach the round's `lock_timeout` of 1 s. The origin then counts its server as unreachable and fails every waiting probe. This happened once in each of two runs of the last row.
+
+Not built: no takeover while the origin answers pings and its probes do not fail. An origin whose connection to the primary hangs would then be replaced after 4 s instead of 1 s, which fails reads. So would an origin that lacks CPU time. The origin would have to report whether its round is making progress, which no message carries.
+
 ## Not solved
 
 - With 400 writers, a round's backend gets the share of one writer. Its statements took up to 1.7 s, and were running or waiting for a CPU in about 70% of the samples. A probe waits for up to two rounds, and fails after 3.5 s. The fallback origin then runs rounds too, and each waits for the other's lock. A probe that does not wait for `read_pages` was not built, because the stream would still be as late.
