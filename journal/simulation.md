@@ -74,3 +74,5 @@ Seeds 20,000,001 to 20,100,000 had passed at d86e2504, which lacks only the spac
 ## Two commits at one instant
 
 Two of 10,000 new seeds (44004252 and 44005255) reported a reverted edit. `PermitChecker` identified a commit by its position and time. Transactions that arrive in one packet share both when positions are not exact, so a write was attributed to another edit with a later permit. The checker now also matches the key and value. Both seeds passed with unchanged digests, so the runs were the same.
+
+A second reader compared both versions. They differ only where transactions share an instant, and the earlier one then used an arbitrary edit's permit. The new one missed one case: a write without a permit that equals an edit's write at the same instant, such as two deletes of one key. It took both for the edit's, so a late write could revert the other unnoticed. The checker now counts the equal writes, and orders them at their commit if the edits have fewer (`PermitCheckerTest.rejectsCommitAfterWriteWithoutPermitThatEqualsSimultaneousEdit`).

@@ -96,7 +96,7 @@ public final class PermitChecker {
         if (Arrays.equals(committed.value(), write.value())) {
           return;
         }
-      } else if (findOrderNanos(committed, editsByCommit) > edit.drawEndNanos) {
+      } else if (findOrderNanos(committed, history, editsByCommit) > edit.drawEndNanos) {
         throw createViolation(
             edit,
             "has reverted the write to key=%s at position=%d"
@@ -106,14 +106,28 @@ public final class PermitChecker {
     throw createViolation(edit, "has committed without its write to key=" + write.key());
   }
 
-  /** A write without a permit is ordered when it is applied. */
+  /**
+   * A write without a permit is ordered when it is applied. If a commit has more writes that equal
+   * {@code committed} than its edits have, one of them had no permit.
+   */
   private static long findOrderNanos(
-      CommittedWrite committed, Map<Commit, List<Edit>> editsByCommit) {
-    return editsByCommit.getOrDefault(Commit.of(committed), List.of()).stream()
-        .filter(edit -> edit.containsWrite(committed))
-        .mapToLong(Edit::drawStartNanos)
-        .max()
-        .orElse(committed.committedAtNanos());
+      CommittedWrite committed, SimulatedHistory history, Map<Commit, List<Edit>> editsByCommit) {
+    Commit commit = Commit.of(committed);
+    List<Edit> candidates =
+        editsByCommit.getOrDefault(commit, List.of()).stream()
+            .filter(edit -> edit.containsWrite(committed))
+            .toList();
+    if (candidates.isEmpty() || countEqualWrites(committed, history) > candidates.size()) {
+      return commit.committedAtNanos;
+    }
+    return candidates.stream().mapToLong(Edit::drawStartNanos).max().orElseThrow();
+  }
+
+  private static long countEqualWrites(CommittedWrite committed, SimulatedHistory history) {
+    return history.getWrites(committed.key()).stream()
+        .filter(write -> Commit.of(write).equals(Commit.of(committed)))
+        .filter(write -> Arrays.equals(write.value(), committed.value()))
+        .count();
   }
 
   private static InvariantViolationException createViolation(Edit edit, String detail) {

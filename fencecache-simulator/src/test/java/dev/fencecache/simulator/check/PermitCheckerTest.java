@@ -65,6 +65,15 @@ class PermitCheckerTest {
   }
 
   @Test
+  void rejectsCommitAfterWriteWithoutPermitThatEqualsSimultaneousEdit() {
+    commitWrites(30, addEdit(1, 2));
+    commitWrites(30, List.of(DELETE));
+    commitWrites(40, addEdit(10, 20));
+
+    assertThatThrownBy(checker::checkEdits).hasMessageContaining("has reverted");
+  }
+
+  @Test
   void rejectsSecondCommit() {
     List<Write> writes = addEdit(10, 20);
     commitWrites(30, writes);
