@@ -240,6 +240,33 @@ def test_port_accepts_previous_value_until_revocation(gateways: Gateways) -> Non
     assert current_caller.get("product:1") == b"Lamp"
 
 
+def test_port_accepts_previous_value_only_while_a_seed_replies(gateways: Gateways) -> None:
+    resp_port = find_free_port()
+    previous_value = gateways.cluster.read_credential("commit")
+    gateways.cluster.run_command("credential", "add", "commit")
+    gateways.cluster.run_command("restart")
+    gateways.cluster.run_command("credential", "switch", "commit")
+    gateways.start_serving("a", f"--resp-port={resp_port}")
+    seed_pid = gateways.cluster.list_nodes("relay")[0]["pid"]
+
+    def is_accepted() -> bool:
+        try:
+            with redis.Redis(host="127.0.0.1", port=resp_port, password=previous_value) as caller:
+                return caller.ping()
+        except redis.ResponseError as error:
+            assert "WRONGPASS" in str(error)
+            return False
+
+    wait_until(is_accepted, "the acceptance of the previous value")
+    # A stopped process keeps its connections open, like a host that has lost power.
+    os.kill(seed_pid, signal.SIGSTOP)
+    try:
+        wait_until(lambda: not is_accepted(), "the refusal while the seed is silent")
+    finally:
+        os.kill(seed_pid, signal.SIGCONT)
+    wait_until(is_accepted, "the acceptance after the seed has resumed")
+
+
 def test_directories_admit_the_group_whatever_the_umask_is(gateways: Gateways) -> None:
     previous_umask = os.umask(0o077)
     try:
