@@ -17,7 +17,8 @@ import java.util.function.Consumer;
 
 /**
  * Pins the cache nodes to one CPU, measures their capacity with a fixed concurrency, and then
- * offers multiples of it. Half of the capacity follows each overload.
+ * offers multiples of it. Half of the capacity follows each overload. The capacity is the highest
+ * rate that the nodes have answered in any phase.
  *
  * @param duration the length of each overload
  */
@@ -58,37 +59,54 @@ public record NodeOverloadBenchmark(
           output.accept("concurrency=" + concurrency + " " + result);
           capacity = Math.max(capacity, result.nodeAnswersPerSecond());
         }
-        var summary = new ArrayList<String>();
+        var runs = new ArrayList<OverloadRun>();
         for (int factor : loadFactors) {
-          summary.add(runOverload(load, capacity, factor, output));
+          runs.add(runOverload(load, capacity, factor, output));
+          capacity = Math.max(capacity, runs.getLast().findMaxAnswersPerSecond());
         }
         load.checkValues();
         output.accept(String.format(Locale.ROOT, "capacity=%.0f/s wrong_values=0", capacity));
-        summary.forEach(output);
+        for (OverloadRun run : runs) {
+          output.accept(run.formatSummary(capacity));
+        }
       }
     }
   }
 
-  private String runOverload(ReadLoad load, double capacity, int factor, Consumer<String> output) {
+  private OverloadRun runOverload(
+      ReadLoad load, double capacity, int factor, Consumer<String> output) {
     ReadLoad.Result overload = load.runOpenLoop(factor * capacity, duration);
     ReadLoad.Result recovery = load.runOpenLoop(capacity / 2, RECOVERY_DURATION);
     ReadLoad.Result recovered = load.runOpenLoop(capacity / 2, RECOVERY_DURATION);
     output.accept("load=" + factor + "x " + overload);
     output.accept("recovery " + recovery);
     output.accept("recovered " + recovered);
-    return String.format(
-        Locale.ROOT,
-        "load=%dx offered=%.1fx answered=%.0f%% p50_ms=%d p99_ms=%d refusal_p99_ms=%d timeouts=%d"
-            + " failed_first_5s=%d failed_after_5s=%d",
-        factor,
-        overload.offeredPerSecond() / capacity,
-        100 * overload.nodeAnswersPerSecond() / capacity,
-        overload.answerP50Millis(),
-        overload.answerP99Millis(),
-        overload.refusalP99Millis(),
-        overload.failureCount() - overload.refusalCount(),
-        recovery.failureCount(),
-        recovered.failureCount());
+    return new OverloadRun(factor, overload, recovery, recovered);
+  }
+
+  private record OverloadRun(
+      int factor, ReadLoad.Result overload, ReadLoad.Result recovery, ReadLoad.Result recovered) {
+    double findMaxAnswersPerSecond() {
+      return Math.max(
+          overload.nodeAnswersPerSecond(),
+          Math.max(recovery.nodeAnswersPerSecond(), recovered.nodeAnswersPerSecond()));
+    }
+
+    String formatSummary(double capacity) {
+      return String.format(
+          Locale.ROOT,
+          "load=%dx offered=%.1fx answered=%.0f%% p50_ms=%d p99_ms=%d refusal_p99_ms=%d timeouts=%d"
+              + " failed_first_5s=%d failed_after_5s=%d",
+          factor,
+          overload.offeredPerSecond() / capacity,
+          100 * overload.nodeAnswersPerSecond() / capacity,
+          overload.answerP50Millis(),
+          overload.answerP99Millis(),
+          overload.refusalP99Millis(),
+          overload.failureCount() - overload.refusalCount(),
+          recovery.failureCount(),
+          recovered.failureCount());
+    }
   }
 
   private static void pinProcesses(BenchmarkCluster cluster, CpuLayout layout) {
