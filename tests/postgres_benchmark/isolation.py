@@ -21,7 +21,7 @@ from .deployment import Deployment, open_deployment
 WARM_UP_S = 20
 REFERENCE_S = 20
 # After this time from its start, a benchmark ends its last phase.
-MAX_DURATION_S = 315
+MAX_DURATION_S = 1200
 MAX_P99_RATIO = 2
 LOAD_ROW_COUNT = 3_000_000
 LOAD_CHUNK_ROW_COUNT = 100_000
