@@ -53,14 +53,35 @@ def test_sync_before_read_of_other_table_waits_for_no_step(database: Database, c
     assert time.monotonic() - start_time < 0.05
 
 
-@expect_failure("the dead outbox rows of a subtransaction have the id of the committed transaction")
-def test_round_skips_writes_of_aborted_savepoint(database: Database, cluster: Cluster) -> None:
+@expect_failure("a transaction's first changes are in no segment")
+@pytest.mark.parametrize("rollback_sql", ["ROLLBACK", "ROLLBACK TO load; COMMIT"])
+def test_round_skips_changes_of_small_aborted_load(
+    directory: Path, database: Database, cluster: Cluster, rollback_sql: str
+) -> None:
+    database.run_sql("CREATE TABLE product (id int PRIMARY KEY)")
+    views_file = directory / "views.json"
+    views_file.write_text(json.dumps({"views": VIEWS}))
+    cluster.run_command("postgres", "install", "--url", database.url, "--views", views_file)
+    with database.open_session() as session:
+        session.execute("SET fencecache.is_own_write = on; UPDATE fencecache.listing SET state = 'current'")
+        session.execute("BEGIN; SAVEPOINT load; INSERT INTO product SELECT generate_series(1, 40)")
+        session.execute(rollback_sql)
+
+        session.execute("BEGIN; SET LOCAL enable_seqscan = off; SELECT fencecache.list_outdated_listings()")
+
+        visited_count_query = "SELECT pg_stat_get_xact_tuples_returned('fencecache.listing_change_order'::regclass)"
+        assert session.execute(visited_count_query).fetchone() == (0,)
+
+
+@expect_failure("only the dead outbox rows of a whole transaction that a batch lists as open are skipped")
+@pytest.mark.parametrize("rollback_sql", ["ROLLBACK", "ROLLBACK TO load; COMMIT"])
+def test_round_skips_writes_of_small_aborted_load(database: Database, cluster: Cluster, rollback_sql: str) -> None:
     database.run_sql("CREATE TABLE product (id int PRIMARY KEY)")
     cluster.run_command("postgres", "install", "--url", database.url, "--table", "product")
     database.run_sql("SELECT fencecache.append_batch(0, 0)")
     with database.open_session() as session:
         session.execute("BEGIN; SAVEPOINT load; INSERT INTO product SELECT generate_series(1, 40)")
-        session.execute("ROLLBACK TO load; COMMIT")
+        session.execute(rollback_sql)
 
         session.execute("BEGIN; SET LOCAL enable_seqscan = off")
         session.execute("SELECT fencecache.append_batch(history_id, position) FROM fencecache.batch")

@@ -12,8 +12,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The segments by which rounds and steps avoid the changes of a large write that is undone. */
 class ChangeSegmentIT extends ListingFixture {
-  /** The trigger makes no random check within this many rows less than once in 10^11 times. */
-  private static final int LARGE_ROW_COUNT = 30_000;
+  /** A segment starts at this call of the trigger's random check, after about 16,000 writes. */
+  private static final int FIRST_CALL_NUMBER = 16;
+
+  /** This many rows cause fewer calls less than once in 10^25 times. */
+  private static final int MAX_UNSEGMENTED_ROW_COUNT = 100_000;
+
+  private static final int CHUNK_ROW_COUNT = 2_000;
 
   private String settingName = "";
 
@@ -33,23 +38,44 @@ class ChangeSegmentIT extends ListingFixture {
   @ParameterizedTest
   @ValueSource(strings = {"ROLLBACK", "ROLLBACK TO load; COMMIT"})
   void visitsOnlyFirstChangesOfLoadThatIsRolledBack(String rollbackSql) throws SQLException {
-    runSql(
-        "BEGIN; SAVEPOINT load;"
-            + createCheckCount()
-            + createInsert(100, LARGE_ROW_COUNT)
-            + ";"
-            + rollbackSql);
+    long baselineCount = countChangesVisitedByRound();
+    runSql("BEGIN; SAVEPOINT load");
+    int rowCount = 0;
+    while (countChanges("segment_id IS NOT NULL") < CHUNK_ROW_COUNT) {
+      assertThat(rowCount).isLessThan(MAX_UNSEGMENTED_ROW_COUNT);
+      runSql(createInsert(100 + rowCount, CHUNK_ROW_COUNT));
+      rowCount += CHUNK_ROW_COUNT;
+    }
+    long unsegmentedCount = countChanges("segment_id IS NULL");
 
-    assertThat(countChangesVisitedByRound()).isLessThan(LARGE_ROW_COUNT);
+    runSql(rollbackSql);
+
+    assertThat(countChangesVisitedByRound()).isLessThanOrEqualTo(baselineCount + unsegmentedCount);
   }
 
   @Test
   void visitsOnlyHeaderOfSegmentThatIsRolledBack() throws SQLException {
+    long baselineCount = countChangesVisitedByRound();
     runSql("BEGIN; SAVEPOINT load;" + createSegmentStart() + createInsert(100, 50));
+    long headerCount = countChanges("source_index = -1");
+
     runSql("ROLLBACK TO load; COMMIT");
 
-    // A round can also visit the dead requests of the first build.
-    assertThat(countChangesVisitedByRound()).isBetween(1L, 10L);
+    // The baseline has the dead requests of the first build, which a scan can mark as dead.
+    assertThat(countChangesVisitedByRound()).isBetween(headerCount, baselineCount + headerCount);
+  }
+
+  @Test
+  void startsSegmentsAtFixedCallNumbers() throws SQLException {
+    runSql("BEGIN;" + createRenewalCalls(FIRST_CALL_NUMBER - 1));
+    assertThat(countChanges("source_index = -1")).isZero();
+
+    runSql(createRenewalCalls(1));
+    assertThat(countChanges("source_index = -1")).isOne();
+
+    runSql(createRenewalCalls(8));
+    assertThat(countChanges("source_index = -1")).isEqualTo(2);
+    runSql("ROLLBACK");
   }
 
   @Test
@@ -113,14 +139,13 @@ class ChangeSegmentIT extends ListingFixture {
         .formatted(firstId, firstId + rowCount - 1);
   }
 
-  /** Makes the trigger's next check start a segment, as after about 15,000 writes. */
-  private String createCheckCount() {
-    return "SET LOCAL %s_calls = 15;".formatted(settingName);
+  private String createRenewalCalls(int callCount) {
+    return "SELECT fencecache.renew_change_segment('%s', '{listing:}') FROM generate_series(1, %s);"
+        .formatted(settingName, callCount);
   }
 
   private String createSegmentStart() {
-    return createCheckCount()
-        + "SELECT fencecache.renew_change_segment('%s', '{listing:}');".formatted(settingName);
+    return createRenewalCalls(FIRST_CALL_NUMBER);
   }
 
   private long countChanges(String condition) {
