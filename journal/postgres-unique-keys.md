@@ -33,7 +33,7 @@ Without a unique index, **only the primary key identifies a row**. Take a table 
 
 The last two restore the tag. If it was the only one, all three make the same single insert, and differ only in what they read. PostgreSQL reports no reads to a trigger, so any rule either refuses the first or accepts the others. The second is also unsafe between two concurrent SQL transactions, for which the remedy is the same index. `test_postgres_permits.py` has it as an expected failure.
 
-An index counts only if it exists at both the delete and the insert. Before it is created, the trigger would have appended, as in the first case. After it is dropped, the schema itself says that equal rows are distinct, so a write whose permit spans the drop is applied.
+A permit ends when the table's unique indexes [change](bugs/postgres-index-change-hid-released-keys.md). Only an index that is created and dropped between two rounds goes unnoticed. It existed neither at the permit's draw nor at the write.
 
 ## Cost
 

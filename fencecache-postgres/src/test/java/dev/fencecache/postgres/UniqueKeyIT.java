@@ -22,6 +22,14 @@ class UniqueKeyIT extends ListingFixture {
   private static final String TAG_COLUMNS =
       "(id serial, product_id bigint NOT NULL DEFAULT 42, name text, is_active boolean DEFAULT true)";
   private static final String NAME_INDEX = "CREATE UNIQUE INDEX tag_name ON tag (product_id, name)";
+  private static final String PARTITION_SQL =
+      """
+      DROP TABLE tag;
+      CREATE TABLE tag %s PARTITION BY LIST (product_id); ALTER TABLE tag ADD PRIMARY KEY (product_id, id);
+      CREATE TABLE tag_42 PARTITION OF tag FOR VALUES IN (42); CREATE TABLE tag_43 PARTITION OF tag FOR VALUES IN (43);
+      INSERT INTO tag (name) VALUES ('1'), ('2'), ('3');
+      """
+          .formatted(TAG_COLUMNS);
   private static final String LIST_VIEW =
       """
       "tags": {"table": "tag", "key": ["product_id"], "list": true, "columns": ["is_active"], "order_by": ["id"]}
@@ -132,8 +140,11 @@ class UniqueKeyIT extends ListingFixture {
     Permit permit = drawPermit();
     runSql("DELETE FROM tag WHERE id = 1");
 
-    runSql("ALTER TABLE tag RENAME zone TO area; DROP INDEX old");
-    runSql("CREATE UNIQUE INDEX ON tag (area, name)");
+    runSql(
+        """
+        BEGIN; ALTER TABLE tag RENAME zone TO area; DROP INDEX old;
+        CREATE UNIQUE INDEX ON tag (area, name); COMMIT
+        """);
 
     assertThat(insertTag(permit, "1")).isEqualTo("SUPERSEDED");
     assertOnlyRestoredRowIsRefused("DELETE FROM tag", "2");
@@ -158,6 +169,127 @@ class UniqueKeyIT extends ListingFixture {
     assertOnlyRestoredRowIsRefused("DELETE FROM tag WHERE id = 1", "1");
     installTable("tag");
     assertOnlyRestoredRowIsRefused("DELETE FROM tag WHERE id = 2", "2");
+  }
+
+  @Test
+  void usesPartitionIndexThatIsNewerThanPlanOfTrigger() throws SQLException {
+    runSql(PARTITION_SQL + "CREATE UNIQUE INDEX ON tag_43 (product_id, name)");
+    installAndStart(LIST_VIEW);
+    runSql("DELETE FROM tag WHERE id = 3");
+
+    runSql("CREATE UNIQUE INDEX ON tag_42 (product_id, name)");
+
+    assertOnlyRestoredRowIsRefused("DELETE FROM tag WHERE id = 1", "1");
+  }
+
+  @Test
+  void expiresPermitIfPartitionGetsIndex() throws SQLException {
+    runSql(PARTITION_SQL + "CREATE UNIQUE INDEX ON tag_42 (product_id, name)");
+    installAndStart(LIST_VIEW);
+    Permit permit = drawPermit();
+
+    runSql("CREATE UNIQUE INDEX ON tag_43 (product_id, name)");
+
+    assertThat(insertTag(permit, "4")).isEqualTo("EXPIRED");
+    assertOnlyRestoredRowIsRefused("DELETE FROM tag WHERE id = 2", "2");
+  }
+
+  @Test
+  void keepsPermitAcrossAdoptedIndexesAndNewPartition() throws SQLException {
+    runSql(
+        PARTITION_SQL
+            + "CREATE UNIQUE INDEX ON tag_42 (product_id, name);"
+            + "CREATE UNIQUE INDEX ON tag_43 (product_id, name)");
+    installAndStart(LIST_VIEW);
+    origin.probe();
+    List<Permit> permits = origin.drawPermits(2);
+    runSql("DELETE FROM tag WHERE id = 1");
+
+    runSql(NAME_INDEX + "; CREATE TABLE tag_44 PARTITION OF tag FOR VALUES IN (44)");
+
+    assertThat(insertTag(permits.get(0), "1")).isEqualTo("SUPERSEDED");
+    assertThat(insertTag(permits.get(1), "4")).isEqualTo("OK");
+  }
+
+  @Test
+  void identifiesRowByIndexOnConstant() throws SQLException {
+    runSql("DELETE FROM tag WHERE id > 1; CREATE UNIQUE INDEX ON tag ((true))");
+    installAndStart("");
+    Permit permit = drawPermit();
+
+    runSql("UPDATE tag SET name = '2'; DELETE FROM tag");
+
+    assertThat(insertTag(permit, "1")).isEqualTo("SUPERSEDED");
+    assertThat(insertTag(drawPermit(), "1")).isEqualTo("OK");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE EXTENSION citext; ALTER TABLE tag ALTER name TYPE citext",
+        "CREATE UNIQUE INDEX ON tag (name, product_id); DROP INDEX tag_name",
+        "DROP INDEX tag_name"
+      })
+  void expiresPermitIfIndexChanges(String migration) throws SQLException {
+    installAndStart(LIST_VIEW);
+    runSql(NAME_INDEX + "; INSERT INTO tag (name) VALUES ('Sale')");
+    Permit permit = drawPermit();
+    runSql("DELETE FROM tag");
+
+    runSql(migration);
+
+    assertThat(insertTag(permit, "Sale")).isEqualTo("EXPIRED");
+    assertThat(insertTag(drawPermit(), "Sale")).isEqualTo("OK");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", LIST_VIEW, JOINED_KEY_VIEW})
+  void invalidatesNothingForIndexBuildAndKeepsPermitAcrossReindex(String view) throws SQLException {
+    runSql("CREATE INDEX ON tag (name)");
+    installAndStart(view);
+    LogPosition start = origin.probe();
+
+    runSql("CREATE UNIQUE INDEX CONCURRENTLY ON tag (lower(name)) WHERE product_id IN (42, 43)");
+    runSql(NAME_INDEX);
+    Permit permit = drawPermit();
+    runSql("REINDEX TABLE CONCURRENTLY tag");
+    runSql("REINDEX TABLE tag");
+    origin.probe();
+
+    assertThat(origin.listInvalidations(start)).isEmpty();
+    assertThat(insertTag(permit, "4")).isEqualTo("OK");
+  }
+
+  @Test
+  void recordsNoKeyForRowThatKeepsItsIndexEntry() throws SQLException {
+    runSql(
+        """
+        ALTER TABLE tag ADD state text DEFAULT 'new'; CREATE UNIQUE INDEX ON tag (name) WHERE state <> 'closed';
+        CREATE OR REPLACE FUNCTION insert_tag() RETURNS trigger LANGUAGE plpgsql AS
+          $$BEGIN UPDATE tag SET state = 'outdated'; RETURN NULL; END$$
+        """);
+    installAndStart(LIST_VIEW);
+    Permit permit = drawPermit();
+
+    runSql("UPDATE tag SET state = 'exported'");
+
+    assertThat(insertTag(permit, "1")).isEqualTo("OK");
+    permit = drawPermit();
+    runSql("UPDATE tag SET state = 'closed'");
+    assertThat(insertTag(permit, "2")).isEqualTo("SUPERSEDED");
+  }
+
+  /** The expressions are those of an index whose schema or type is renamed during planning. */
+  @ParameterizedTest
+  @ValueSource(strings = {"name::old_schema.state", "name::public.old_state"})
+  void keepsExpressionThatNamesRenamedObject(String expression) throws SQLException {
+    assertThat(
+            Sql.queryRow(
+                    connection,
+                    "SELECT fencecache.find_hashable_sql(NULL::tag, ?) AS sql",
+                    expression)
+                .getString("sql"))
+        .isEqualTo(expression);
   }
 
   @Test

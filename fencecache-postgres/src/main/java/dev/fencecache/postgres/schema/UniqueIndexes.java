@@ -23,6 +23,7 @@ final class UniqueIndexes {
   private final TableName table;
   private final String indirectWriteTest;
   private final String description;
+  private final String tableId;
   private final List<String> columnNames;
   private final List<List<String>> plainNameLists;
 
@@ -39,6 +40,8 @@ final class UniqueIndexes {
     description =
         "fencecache.describe_unique_indexes(CASE WHEN false THEN OLD END, %s::pg_catalog.text[])"
             .formatted(Scripts.quoteArray(rowKeyNames));
+    tableId =
+        "pg_catalog.jsonb_object_field_text(%s, 'table_id')::pg_catalog.oid".formatted(description);
     List<Index> otherIndexes =
         indexes.stream()
             .filter(index -> rowKeyNames.isEmpty() || !index.keyNames.containsAll(rowKeyNames))
@@ -72,13 +75,18 @@ final class UniqueIndexes {
 
   /**
    * Returns the key that {@code OLD} releases in each plain index, or NULL. One more element
-   * follows, which is not NULL if the write can have other keys.
+   * follows, which is not NULL if the write can have other keys. It contains the id of the table or
+   * partition, so that a change to its indexes invalidates the plan of all elements.
    */
   List<String> listKeyElements() {
     String otherKeyTest =
-        "%s AND ((fencecache.has_other_index(%s, %s) AND OLD IS DISTINCT FROM NULL) OR %s)"
+        "%s AND ((fencecache.has_other_index(%s, %s) AND OLD IS DISTINCT FROM NULL) OR %s) AND pg_catalog.oideq(TG_RELID, %s)"
             .formatted(
-                createChangeTest(), description, quoteJson(plainNameLists), indirectWriteTest);
+                createChangeTest(),
+                description,
+                quoteJson(plainNameLists),
+                indirectWriteTest,
+                tableId);
     return listElements(this::createReleasedKey, otherKeyTest);
   }
 
@@ -93,9 +101,9 @@ final class UniqueIndexes {
    */
   String createRecordStatement(String prefixes) {
     return """
-      written_key := fencecache.record_unique_keys(OLD, NEW, %1$s, %2$s,
-            pg_catalog.jsonb_object_field_text(%2$s, 'table_id')::pg_catalog.oid, '%3$s', %4$s)"""
-        .formatted(indirectWriteTest, description, table.toTriggerFunction(), prefixes);
+      written_key := fencecache.record_unique_keys(OLD, NEW, %s, %s,
+            %s, '%s', %s)"""
+        .formatted(indirectWriteTest, description, tableId, table.toTriggerFunction(), prefixes);
   }
 
   private List<String> listElements(

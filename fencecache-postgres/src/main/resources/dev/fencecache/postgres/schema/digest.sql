@@ -6,11 +6,11 @@
 CREATE OR REPLACE FUNCTION fencecache.hash_catalog_files() RETURNS bigint LANGUAGE sql STABLE AS $$
   SELECT hash_array_extended(ARRAY[
     pg_relation_filenode('pg_namespace'), pg_relation_filenode('pg_class'), pg_relation_filenode('pg_trigger'),
-    pg_relation_filenode('pg_attribute'), pg_relation_filenode('pg_index')], 0)
+    pg_relation_filenode('pg_attribute')], 0)
 $$;
 
--- A new column rewrites the pg_class row, and a new trigger or index is no fact, so this needs only the
--- rows that existed. It finds them by ctid, which is cheaper than an index.
+-- A new column rewrites the pg_class row, and a new trigger is no fact, so apart from indexes this needs
+-- only the rows that existed. It finds them by ctid, which is cheaper than an index.
 CREATE OR REPLACE FUNCTION fencecache.hash_relations(d fencecache.catalog_digest) RETURNS bigint
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -19,7 +19,10 @@ BEGIN
     UNION ALL SELECT xmin FROM pg_class WHERE ctid = ANY (d.class_row_ids)
     UNION ALL SELECT xmin FROM pg_trigger WHERE ctid = ANY (d.trigger_row_ids)
     UNION ALL SELECT xmin FROM pg_attribute WHERE ctid = ANY (d.attribute_row_ids)
-    UNION ALL SELECT xmin FROM pg_index WHERE ctid = ANY (d.index_row_ids)), fencecache.hash_catalog_files());
+    UNION ALL (SELECT xmin FROM pg_index
+                WHERE indrelid = ANY (d.member_ids) AND (indisunique OR indisexclusion) AND d.scope <> 'schema'
+                ORDER BY indexrelid)),
+    fencecache.hash_catalog_files());
 END $$;
 
 -- A table's first child rewrites its pg_class row, so only parent_ids can get one unnoticed.
@@ -105,8 +108,6 @@ BEGIN
   d.trigger_row_ids := ARRAY(
     SELECT ctid FROM pg_trigger WHERE tgrelid = ANY (d.member_ids) AND tgname = 'fencecache_record_write' ORDER BY 1);
   d.attribute_row_ids := ARRAY(SELECT ctid FROM pg_attribute WHERE attrelid = ANY (table_ids) AND attnum > 0 ORDER BY 1);
-  d.index_row_ids := ARRAY(
-    SELECT ctid FROM pg_index WHERE indrelid = ANY (table_ids) AND indisunique AND scope <> 'schema' ORDER BY 1);
   d.parent_ids := ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (d.member_ids) AND relhassubclass);
   WITH used AS MATERIALIZED (
     SELECT atttypid, nullif(attcollation, 0) AS collation_id, attname = ANY (s.fixed_columns) AS is_fixed,

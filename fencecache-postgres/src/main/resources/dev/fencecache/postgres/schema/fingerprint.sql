@@ -91,7 +91,20 @@ BEGIN
              AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = source.schema_name));
 END $$;
 
--- Returns the facts of one table: its columns, and the storage and trigger of each partition. A
+-- Changes with the values that the keys of unique.sql hash. It depends on no name and on no index's OID, so
+-- REINDEX or an equal index keeps it. An expression has the types and collations of its columns.
+CREATE OR REPLACE FUNCTION fencecache.hash_unique_indexes(table_id oid) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN hash_array_extended(ARRAY(
+    SELECT DISTINCT concat_ws('/', key_numbers, indcollation, indnullsnotdistinct,
+             regexp_replace(concat(indexprs, '/', indpred), ':(location|list_start|list_end) -?\d+', '', 'g'),
+             ARRAY(SELECT concat(atttypid, ':', attcollation) FROM pg_attribute
+                    WHERE attrelid = table_id AND attnum = ANY (key_numbers) ORDER BY attnum)) COLLATE "C"
+      FROM pg_index, LATERAL (SELECT (indkey::int2[])[:indnkeyatts - 1]) keys (key_numbers)
+     WHERE indrelid = table_id AND (indisunique OR indisexclusion) AND indisready ORDER BY 1), 0);
+END $$;
+
+-- Returns the facts of one table: its columns, and the storage, unique indexes and trigger of each partition. A
 -- trigger's xmin shows that it was disabled for a while. So can the xmin of a pg_class row, since
 -- nothing else remains of an update that turned relhastriggers off and on again.
 CREATE OR REPLACE FUNCTION fencecache.describe_source(source fencecache.source_table) RETURNS text[]
@@ -203,6 +216,8 @@ BEGIN
                                 (SELECT i.xmin FROM pg_inherits i WHERE i.inhrelid = c.oid) END) END)
                  || array_agg(format('the pg_class row of %s (see fencecache.trust_catalog)#%s:%s',
                                      subject, c.oid, c.xmin))
+                      FILTER (WHERE c.relkind = 'r')
+                 || array_agg(format('the edit key indexes of %s#%s:%s', subject, c.oid, fencecache.hash_unique_indexes(c.oid)))
                       FILTER (WHERE c.relkind = 'r')
                  || array_agg(coalesce(
              (SELECT format('the trigger of %s#%s:%s', subject, c.oid, t.xmin) FROM pg_trigger t
@@ -337,9 +352,14 @@ BEGIN
                          ELSE fact !~ '^(enum label|the catalog row|the pg_class row|the edit key) ' END) changed (fact)));
 END $$;
 
-CREATE OR REPLACE FUNCTION fencecache.list_edit_key_facts(facts text[]) RETURNS text[] LANGUAGE plpgsql IMMUTABLE AS $$
+-- Whether earlier edits can be under other edit keys. A new partition only adds a fact, and has no such edits.
+CREATE OR REPLACE FUNCTION fencecache.has_edit_key_change(old_facts text[], new_facts text[]) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
-  RETURN ARRAY(SELECT fact FROM unnest(facts) fact WHERE starts_with(fact, 'the edit key '));
+  RETURN EXISTS (SELECT fact FROM unnest(old_facts) fact WHERE starts_with(fact, 'the edit key ')
+                 EXCEPT SELECT unnest(new_facts))
+      OR EXISTS (SELECT fact FROM unnest(new_facts) fact WHERE starts_with(fact, 'the edit key column=')
+                 EXCEPT SELECT unnest(old_facts));
 END $$;
 
 -- A commit becomes visible before it invalidates the plans and catalog caches of other sessions, and
@@ -474,11 +494,10 @@ BEGIN
     DELETE FROM fencecache.bulk_write WHERE key_prefix = prefix AND transaction_id <> deferral_id;
     cause := coalesce(cause, CASE WHEN FOUND THEN 'a transaction whose rows were not all recorded' END);
     is_deferred := EXISTS (SELECT FROM fencecache.bulk_write WHERE key_prefix = prefix AND transaction_id = deferral_id);
-    -- After a change to the columns of an edit key, earlier edits can be under other keys.
     UPDATE fencecache.cached_table
        SET fingerprint = new_facts, fingerprint_id = DEFAULT,
-           permit_floor = CASE WHEN fencecache.list_edit_key_facts(old_facts) = fencecache.list_edit_key_facts(new_facts)
-                               THEN permit_floor ELSE fencecache.get_next_write_number() END
+           permit_floor = CASE WHEN fencecache.has_edit_key_change(old_facts, new_facts)
+                               THEN fencecache.get_next_write_number() ELSE permit_floor END
      WHERE key_prefix = prefix AND fingerprint <> new_facts;
     -- Nothing has been served since an earlier problem was recorded.
     CONTINUE WHEN (cause IS NULL AND NOT is_deferred)

@@ -14,3 +14,6 @@ UPDATE fencecache.history SET start_stamp = confirmed_stamp WHERE true;
 
 -- For a view, the columns of the primary key that the trigger function can hash for edit keys.
 ALTER TABLE fencecache.source_table ADD edit_key_columns name[] NOT NULL DEFAULT '{}';
+
+-- A digest finds indexes by their tables, since a new one is a fact.
+ALTER TABLE fencecache.catalog_digest DROP index_row_ids;

@@ -65,7 +65,7 @@ END $$;
 
 -- Returns the table with this row type, its columns, and its unique indexes and exclusion constraints. An
 -- index that contains row_key_names identifies no more than those. A seed depends on no name and on no index's OID,
--- so it survives a renamed column or a replaced index. A null in an index's column_names is the whole row.
+-- so it survives a renamed column, or a replaced or attached index. A null in column_names is the whole row.
 CREATE OR REPLACE FUNCTION fencecache.read_unique_indexes(row_type_id oid, row_key_names text[]) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -106,9 +106,8 @@ BEGIN
           FROM regexp_matches(concat(item.indexprs, item.indpred), ':varattno (\d+)', 'g') match);
     END IF;
     indexes := indexes || jsonb_build_object(
-      'seed', (SELECT hashtextextended(concat(indrelid, (indkey::int2[])[:indnkeyatts - 1],
-                                              ARRAY(SELECT (regexp_matches(indexprs, ':varattno (\d+)', 'g'))[1])), 0)
-                 FROM pg_index WHERE indexrelid = coalesce(pg_partition_root(item.indexrelid), item.indexrelid)),
+      'seed', hashtextextended(concat(table_id, (item.indkey::int2[])[:item.indnkeyatts - 1],
+                                      ARRAY(SELECT (regexp_matches(item.indexprs, ':varattno (\d+)', 'g'))[1])), 0),
       'column_names', column_names, 'parts', parts, 'predicate', pg_get_expr(item.indpred, table_id),
       'is_trusted', (item.indexprs IS NULL AND item.indpred IS NULL) OR fencecache.has_trusted_expressions(item.indexrelid),
       'has_distinct_nulls', NOT item.indnullsnotdistinct);
@@ -163,8 +162,12 @@ BEGIN
       EXECUTE format('SELECT fencecache.hash_value(%s, 0) FROM (SELECT ($1).* OFFSET 0) fencecache_row', candidate)
         USING null_row;
       RETURN candidate;
-    EXCEPTION WHEN data_exception OR syntax_error_or_access_rule_violation OR feature_not_supported THEN
-      NULL;
+    EXCEPTION
+      WHEN invalid_schema_name OR undefined_object THEN
+        -- An object was renamed after the expression was printed. record_unique_keys then discards the plan.
+        RETURN candidate;
+      WHEN data_exception OR syntax_error_or_access_rule_violation OR feature_not_supported THEN
+        NULL;
     END;
   END LOOP;
   RETURN NULL;
@@ -172,7 +175,8 @@ END $$;
 
 -- Like read_unique_indexes, for the table of null_row. Each index has a key_query for the hash of the row $1, and a
 -- change_query that compares the rows $1 and $2. It has plain_names if its hash is that of those columns. An
--- expression or predicate that cannot be evaluated is left out, so that more rows share a hash.
+-- expression or predicate that cannot be evaluated is left out, so that more rows share a hash, and
+-- is_complete is false.
 --
 -- It is declared IMMUTABLE so that it runs when a trigger is planned. A plan that contains the table_id is
 -- invalidated by each new or dropped index.
@@ -219,6 +223,7 @@ BEGIN
     END IF;
     indexes := indexes || jsonb_build_object(
       'seed', item.seed, 'column_names', item.column_names,
+      'is_complete', item.is_trusted AND cardinality(expressions) = jsonb_array_length(item.parts),
       'plain_names', CASE WHEN is_plain THEN jsonb_path_query_array(item.parts, '$[*].name') END,
       'key_query', format('SELECT %s FROM (SELECT ($1).*) fencecache_row', key_hash),
       'change_query', (
@@ -232,11 +237,12 @@ END $$;
 
 -- The next three functions take a result of describe_unique_indexes, so they too run when a trigger is planned.
 
--- Returns the table's id if it has column_names and its indexes read no others, or else NULL.
+-- Returns the table's id if it has column_names and each index reads some of those and no others, or else NULL.
 CREATE OR REPLACE FUNCTION fencecache.match_index_columns(description jsonb, column_names jsonb) RETURNS oid
 LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN CASE WHEN jsonb_path_query_array(description, '$.indexes[*].column_names[*]') <@ column_names
+               AND NOT description @? '$.indexes[*] ? (@.column_names.size() == 0)'
                AND column_names <@ (description -> 'column_names') THEN description ->> 'table_id' END;
 END $$;
 
@@ -282,11 +288,14 @@ BEGIN
       IF num_nulls(old_row) = 0 THEN
         EXECUTE item ->> 'key_query' INTO old_hash USING old_row;
       END IF;
-      IF has_claims AND num_nulls(new_row) = 0 THEN
+      IF (has_claims OR old_hash IS NOT NULL) AND num_nulls(new_row) = 0 THEN
         EXECUTE item ->> 'key_query' INTO new_hash USING new_row;
       END IF;
+      -- The row keeps its entry in the index.
+      CONTINUE WHEN old_hash = new_hash AND item -> 'is_complete' = 'true';
       keys := keys || ARRAY[fencecache.format_unique_key(trigger_function, old_hash, is_claimed => false),
-                            fencecache.format_unique_key(trigger_function, new_hash, is_claimed => true)];
+                            CASE WHEN has_claims THEN
+                              fencecache.format_unique_key(trigger_function, new_hash, is_claimed => true) END];
     END LOOP;
   EXCEPTION WHEN data_exception OR syntax_error_or_access_rule_violation OR invalid_schema_name THEN
     -- A renamed type, label or function invalidates no plan of the table.
