@@ -105,7 +105,7 @@ The remedy has three parts, with one job each.
 |---|---|---|
 | `BacklogMonitor`, in the node | Whether reads wait | The time that an iteration spends on reads, and input that a turn leaves unread |
 | `ReadWindow`, for each client and node | How many requests are sent | The node's reports |
-| `OverloadDetector` | Whether a waiting read is refused | The growth of the client's unanswered reads over 1.4 s |
+| `OverloadDetector` | Whether a waiting read is refused | The growth of the client's unanswered reads over 1.4 s, the wait of the oldest held read, and [trials](#ending-the-refusals) |
 
 A report alone refuses nothing, because a batch job also keeps a node busy. Holding a read is harmless, so the window can start after 50 ms. Refusing one is not, so that waits for growth.
 
@@ -120,7 +120,7 @@ A report alone refuses nothing, because a batch job also keeps a node busy. Hold
 | Count held reads as awaiting replies | Failed on real processes. The scheduler then started no new read, and refused them as a saturated event loop. |
 | Leave a held read with its node | Failed with cold nodes. Reads timed out while another copy was idle, so they now move. |
 
-One run each, on 16 CPUs of a shared machine. The machine was busier during the first. Shares above 100% mean that the measurement of the capacity, with a fixed concurrency, is a low estimate.
+One run each, on 16 CPUs of a shared machine. The machine was busier during the first. Shares above 100% mean that the measurement of the capacity, with a fixed concurrency, was a low estimate. The benchmark now takes the highest rate of any phase.
 
 | Load | Answered before | After | Failed reads 5 to 10 s after the overload, before | After |
 |---|---|---|---|---|
@@ -140,6 +140,22 @@ While other processes took a third of the nodes' CPU and starved the clients, ea
 **What remains.** The first 1.4 s of an overload are late instead of refused. The window applies only after the first reports, so one burst can still fill a node's socket. Values above 32 KiB have their own connection and no window. A node whose network link is saturated looks like a slower path, and reports nothing.
 
 **The limiter's tests.** `NodeBacklogTest` has each scenario of the deleted `ConcurrencyLimiterTest`, with the same bounds, on the real client instead of a model. Its capacity is a fifth of the model's, so the concurrencies are too. The scenario that expected wrong refusals is `OverloadTest.answersEveryReadWhileLatencyRisesSteadily`, which expects none.
+
+## Ending the refusals
+
+A refused caller can call again at once. So while a client refuses reads, a fixed number of callers looks like an arrival rate above the capacity, and [the refusals sustained themselves](bugs/refusals-outlasted-overload.md). Only a period without refusals tells the two apart.
+
+| Option | Assessment |
+|---|---|
+| Let the overload expire, and detect it anew | Not built. Every read would be late for 1.4 s in each period. |
+| Hold all reads in order during a trial | Not built. At ten times the capacity, the reads of the trial would all be late. |
+| Put only the excess into a second queue, which is served last | Chosen. Fixed callers collect there, and the count stops growing. Other reads stay on time. |
+| A trial schedule for each window | Not built. The count belongs to the client, so another window's refusals would look like growth. |
+| Count only held and unread requests, to exclude misses | Failed in simulation. Reads of one key share a request, so the count grew while 12,000 fixed callers drifted apart. |
+
+**The cost.** About 12% of a lasting overload's refusals come up to 300 ms late, and those reads count against `maxPendingReadCount` meanwhile. Callers that pause for well over 100 ms between calls still look like a rate during a trial.
+
+In one run of the benchmark on six shared CPUs, the nodes answered 100% of their highest rate at twice the load, and 99% at ten times. No read failed from 5 s after either. The refusals' p99 was 475 and 1,447 ms, which includes the start of each overload.
 
 ## A slow primary
 

@@ -88,6 +88,47 @@ class NodeBacklogTest {
     assertThat(failureCount).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {200, 5000})
+  void endsRefusalsOfAFixedConcurrencyAfterAnOverload(int concurrency) {
+    runMillis(3000, () -> DOUBLE_LOAD);
+    assertThat(failureCount).isPositive();
+    IntSupplier arrivals = () -> concurrency - pendingCount;
+    runMillis(3000, arrivals);
+    failureCount = 0;
+
+    runMillis(5000, arrivals);
+
+    assertThat(failureCount).isZero();
+  }
+
+  @Test
+  void failsNoCallerOfAFixedConcurrencyThatStartsGradually() {
+    int[] elapsedMillis = {0};
+
+    runMillis(6000, () -> Math.min(1000, elapsedMillis[0]++ / 4) - pendingCount);
+
+    assertThat(failureCount).isZero();
+  }
+
+  /** The fixed callers have a queue of half a second. */
+  @Test
+  void refusesNoHitBecauseOtherReadsWaitForALockedTable() {
+    IntSupplier arrivals = () -> 5000 - pendingCount;
+    runMillis(3000, arrivals);
+    var lockError = new RequestError(ErrorCode.UNAVAILABLE, "the table is locked", 250, null, null);
+    cluster
+        .listNodes(Role.REPLICA, Role.PRIMARY_GROUP)
+        .forEach(origin -> origin.refuseRequests(OriginMessage.ReadRequest.class, lockError));
+
+    for (int index = 0; index < 2500; index++) {
+      var unused = client.getAsync("locked:" + index);
+      runMillis(1, arrivals);
+    }
+
+    assertThat(failureCount).isZero();
+  }
+
   @Test
   void failsNoReadOfABurst() {
     runBurst();

@@ -74,6 +74,26 @@ class TableRefusalTest {
         .allMatch(result -> result.getError() == null);
   }
 
+  @Test
+  void awaitsLockWhileOtherReadsUseOverHalfOfPendingReadCount() {
+    FenceCacheClient client =
+        cluster.startClient(FenceCacheClient.builder().maxPendingReadCount(100));
+    refuseView(Role.REPLICA, LOCK_ERROR);
+    refuseView(Role.PRIMARY_GROUP, LOCK_ERROR);
+    // The reads of an earlier lock no longer count.
+    cluster.awaitResult(client.getAllAsync(listKeys("card:", 50)));
+    cluster.listNodes(Role.CACHE).forEach(node -> node.replyDelay = Duration.ofMillis(5));
+
+    var future = client.getAsync("card:100");
+    for (int index = 0; index < 50; index++) {
+      cluster.awaitResult(client.getAllAsync(listKeys("product:" + index + ":", 90)));
+    }
+
+    assertThat(future).isNotDone();
+    cluster.getNode(cluster.primaryId).refusalPolicy = message -> null;
+    assertThat(cluster.awaitResult(future).isPresent()).isFalse();
+  }
+
   private void refuseView(Role role, RequestError error) {
     for (FakeNode node : cluster.listNodes(role)) {
       node.refusalPolicy =

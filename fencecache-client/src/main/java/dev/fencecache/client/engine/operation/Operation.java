@@ -210,6 +210,10 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
     }
   }
 
+  public final long getTimeoutNanos() {
+    return timeoutNanos;
+  }
+
   public final long getDeadlineNanos() {
     return startedAtNanos + timeoutNanos;
   }

@@ -52,6 +52,7 @@ public final class OperationScheduler implements PendingReads {
   private @Nullable Map<Key, Operation> chunkReads;
   private int unfinishedCount;
   private int heldCount;
+  private int missCount;
   private boolean chunkScheduled;
   private boolean hasFinishedSinceChunk;
   private @Nullable OpenLoopDetector detector;
@@ -111,9 +112,14 @@ public final class OperationScheduler implements PendingReads {
     heldCount += change;
   }
 
+  /** Records a change in the number of unfinished reads that have needed the database. */
+  public void addMissCount(int change) {
+    missCount += change;
+  }
+
   @Override
   public long countUnansweredReads() {
-    return unfinishedCount + queue.getRefusalCount();
+    return unfinishedCount - missCount + queue.getRefusalCount();
   }
 
   /**

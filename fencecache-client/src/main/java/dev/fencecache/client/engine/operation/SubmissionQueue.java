@@ -98,9 +98,8 @@ public final class SubmissionQueue {
     return Math.max(0, delayableCallCount.getAndSet(0));
   }
 
-  /** Returns whether the operations in progress have over half of the permitted weight. */
-  public synchronized boolean isHalfFull() {
-    return submittedWeight - finishedWeight.get() > maxWeight / 2;
+  public long getMaxWeight() {
+    return maxWeight;
   }
 
   /** Fails the operations that have not been taken, and all later ones. */

@@ -146,6 +146,11 @@ final class GetCall extends ReadCall {
   }
 
   @Override
+  protected long getTimeoutNanos() {
+    return read.getTimeoutNanos();
+  }
+
+  @Override
   protected boolean isReplyUsable(long replyAtNanos) {
     return !read.isFinished() && replyAtNanos - read.getDeadlineNanos() < 0;
   }

@@ -64,6 +64,11 @@ final class ReadOperation extends RoutedOperation {
 
   private int rejectionCount;
   private long retryBackoffNanos;
+
+  // The shares of this read and its followers in the counts of the scheduler and the reader.
+  private int missCount;
+  private int postponedReadCount;
+
   private boolean directReadPending;
 
   // Requests to cache nodes, and fills of their leases, that can still produce an answer.
@@ -104,6 +109,7 @@ final class ReadOperation extends RoutedOperation {
       limitWaitDuringOutage();
       if (!directReadPending) {
         directReadPending = true;
+        recordMiss();
         readPrimary(new LogPosition(window.historyId, sessionFloor));
       }
       return;
@@ -190,6 +196,7 @@ final class ReadOperation extends RoutedOperation {
   private void readRecentWrite(LogPosition floor) {
     primaryTried = true;
     directReadPending = true;
+    recordMiss();
     Callback<OriginRead.Result> receiver =
         Callback.of(
             result -> handleDirectAnswer(result.signed().answer()),
@@ -310,6 +317,7 @@ final class ReadOperation extends RoutedOperation {
 
   private void bypassCacheNodes(LogPosition floor, ReadPriority priority) {
     directReadPending = true;
+    recordMiss();
     reader.bypassReads.readKey(
         key, floor, priority, Callback.of(this::handleDirectAnswer, this::handleDirectFailure));
   }
@@ -322,6 +330,12 @@ final class ReadOperation extends RoutedOperation {
   @Override
   protected void onStart() {
     callback.onStart();
+  }
+
+  @Override
+  protected void onFinish() {
+    scheduler.addMissCount(-missCount);
+    reader.postponedReadCount -= postponedReadCount;
   }
 
   @Override
@@ -425,14 +439,39 @@ final class ReadOperation extends RoutedOperation {
     FenceCacheException exception = Errors.toFinalException(error);
     if (exception != null) {
       handleRefusal(exception);
-    } else if (error.retryAfterMillis() > 0 && scheduler.queue.isHalfFull()) {
-      // The reads that wait for one table leave half of max_pending_read_count to the others.
+    } else if (error.retryAfterMillis() > 0 && !tryPostponeRead()) {
       handleRefusal(
           new OverloadedException(error.detail(), Duration.ofMillis(error.retryAfterMillis())));
     } else if (!tryFallBackOnNearCache()) {
       forgetTriedNodes();
       resumeAfter(computeRetryDelayNanos(error), error.detail());
     }
+  }
+
+  /** A read that waits for the database says nothing about the capacity of the cache nodes. */
+  private void recordMiss() {
+    if (missCount == 0 && !isFinished()) {
+      missCount = countSharingReads();
+      scheduler.addMissCount(missCount);
+    }
+  }
+
+  private int countSharingReads() {
+    return 1 + (followers == null ? 0 : followers.size());
+  }
+
+  /** The reads that wait for one table leave half of max_pending_read_count to the others. */
+  private boolean tryPostponeRead() {
+    if (postponedReadCount > 0 || isFinished()) {
+      return true;
+    }
+    int readCount = countSharingReads();
+    if (reader.postponedReadCount + readCount > scheduler.queue.getMaxWeight() / 2) {
+      return false;
+    }
+    postponedReadCount = readCount;
+    reader.postponedReadCount += readCount;
+    return true;
   }
 
   /** An origin whose queue is full names a delay, which doubles with each such refusal. */
@@ -541,6 +580,7 @@ final class ReadOperation extends RoutedOperation {
       reader.counters.bypassReads.increment();
     }
     pendingFillCount++;
+    recordMiss();
     Callback<LeaseFill.Result> receiver = Callback.of(this::handleFill, this::handleFillFailure);
     new LeaseFill(
             reader.origins, call.peer, key, call.floor.historyId(), grant, call.priority, receiver)

@@ -45,6 +45,8 @@ public final class Reader {
   final Map<Key, ReadOperation> leadingReads = new HashMap<>();
   final StreamDelay streamDelay = new StreamDelay();
   final Clock clock;
+  // The reads in progress that an origin has asked to retry later, with their followers.
+  int postponedReadCount;
 
   public Reader(
       NodeContext context,

@@ -1,16 +1,27 @@
 package dev.fencecache.client.engine.routing;
 
+import java.time.Duration;
+
 /**
  * Decides when the reads that a {@link ReadWindow} holds are an overload, which waiting does not
  * end. The window must be full for most of the time, and the client's unanswered reads must keep
  * growing. After a burst or a pause they shrink, and callers with a fixed concurrency keep them
- * constant. Confined to the event loop.
+ * constant.
+ *
+ * <p>Refused callers can call again at once, so refusals cannot show that an overload lasts. A
+ * periodic <em>trial</em> therefore suspends them, and ends the overload unless the count still
+ * grows. Confined to the event loop.
  */
 final class OverloadDetector {
   private static final int SAMPLES_PER_INTERVAL = 20;
 
   /** A node that is compiling, or whose host has steal time, can be slow for about a second. */
   private static final int MIN_GROWING_INTERVAL_COUNT = 7;
+
+  /** All windows of a client start their trials together, at multiples of this. */
+  private static final long TRIAL_PERIOD_NANOS = Duration.ofMillis(2500).toNanos();
+
+  private static final int SAMPLES_PER_TRIAL = 30;
 
   private int sampleCount;
   private int fullSampleCount;
@@ -19,9 +30,21 @@ final class OverloadDetector {
   private long previousMaxCount;
   private long olderMaxCount;
   private int growingIntervalCount;
+  private boolean overloaded;
+  private long periodIndex;
+  private int remainingTrialSampleCount;
+
+  // The extremes of the first and the last third of a trial.
+  private long firstTrialMaxCount;
+  private long lastTrialMinCount;
 
   boolean isOverloaded() {
-    return growingIntervalCount >= MIN_GROWING_INTERVAL_COUNT;
+    return overloaded;
+  }
+
+  /** Returns whether the excess reads of an overload must wait for the result of a trial. */
+  boolean isInTrial() {
+    return overloaded && remainingTrialSampleCount > 0;
   }
 
   /**
@@ -29,10 +52,40 @@ final class OverloadDetector {
    *
    * @param weight the number of samples that it stands for
    * @param full whether the window has held or refused a read since the previous sample
-   * @param unansweredCount the reads in progress, plus all that were ever dropped for lack of
-   *     capacity
+   * @param delayed whether its oldest held read has waited long enough to justify refusals
+   * @param unansweredCount the reads that wait for cache nodes, plus all that were ever dropped for
+   *     lack of capacity
    */
-  boolean recordSample(int weight, boolean full, long unansweredCount) {
+  boolean recordSample(
+      long nowNanos, int weight, boolean full, boolean delayed, long unansweredCount) {
+    advanceTrial(nowNanos, weight, unansweredCount);
+    boolean intervalEnded = advanceInterval(weight, full, unansweredCount);
+    overloaded = growingIntervalCount >= MIN_GROWING_INTERVAL_COUNT && (overloaded || delayed);
+    return intervalEnded;
+  }
+
+  private void advanceTrial(long nowNanos, int weight, long unansweredCount) {
+    long previousPeriodIndex = periodIndex;
+    periodIndex = Math.floorDiv(nowNanos, TRIAL_PERIOD_NANOS);
+    if (!isInTrial()) {
+      remainingTrialSampleCount =
+          overloaded && periodIndex != previousPeriodIndex ? SAMPLES_PER_TRIAL : 0;
+      firstTrialMaxCount = 0;
+      lastTrialMinCount = Long.MAX_VALUE;
+      return;
+    }
+    remainingTrialSampleCount -= weight;
+    if (remainingTrialSampleCount >= 2 * SAMPLES_PER_TRIAL / 3) {
+      firstTrialMaxCount = Math.max(firstTrialMaxCount, unansweredCount);
+    } else if (remainingTrialSampleCount < SAMPLES_PER_TRIAL / 3) {
+      lastTrialMinCount = Math.min(lastTrialMinCount, unansweredCount);
+    }
+    if (remainingTrialSampleCount <= 0 && lastTrialMinCount <= firstTrialMaxCount) {
+      growingIntervalCount = 0;
+    }
+  }
+
+  private boolean advanceInterval(int weight, boolean full, long unansweredCount) {
     fullSampleCount += full ? weight : 0;
     sampleCount += weight;
     minCount = Math.min(minCount, unansweredCount);
@@ -41,7 +94,7 @@ final class OverloadDetector {
       return false;
     }
     // A count that only fluctuates does not stay above the peak of an earlier interval.
-    boolean growing = (isOverloaded() ? maxCount : minCount) > olderMaxCount;
+    boolean growing = (overloaded ? maxCount : minCount) > olderMaxCount;
     growingIntervalCount =
         growing && 2 * fullSampleCount > sampleCount
             ? Math.min(MIN_GROWING_INTERVAL_COUNT, growingIntervalCount + 1)

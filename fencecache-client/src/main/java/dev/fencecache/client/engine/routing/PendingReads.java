@@ -3,7 +3,8 @@ package dev.fencecache.client.engine.routing;
 /** A client's counts of reads, which all of its {@link ReadWindow}s share. */
 public interface PendingReads {
   /**
-   * Returns the number of reads in progress, plus all that the client's own limits have refused.
+   * Returns the number of reads in progress that have not needed the database, plus all that the
+   * client's own limits have refused.
    */
   long countUnansweredReads();
 

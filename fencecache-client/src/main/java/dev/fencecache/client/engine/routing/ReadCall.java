@@ -8,9 +8,14 @@ public abstract class ReadCall extends Call {
   /** The time from sending until the call is overdue. */
   long overdueNanos;
 
+  long heldAtNanos;
+
   protected ReadCall(Peer peer) {
     super(peer);
   }
+
+  /** Returns the timeout of the read that makes this call. */
+  protected abstract long getTimeoutNanos();
 
   /** Returns whether the caller could still use a reply that arrives at {@code replyAtNanos}. */
   protected abstract boolean isReplyUsable(long replyAtNanos);

@@ -7,6 +7,7 @@ import dev.fencecache.core.metrics.Metrics;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Bounds the requests that wait in one cache node's socket, once the node has reported a lasting
@@ -25,6 +26,9 @@ final class ReadWindow extends DeadlineQueue.Entry {
 
   private static final int MIN_LIMIT = 4;
 
+  /** Refusals start only once a read has been held for this share of its timeout. */
+  private static final double MIN_HELD_TIMEOUT_SHARE = 1.0 / 12;
+
   /** Without a report for this long, the path limits the rate and not the node. */
   private static final int MAX_TICKS_WITHOUT_REPORT = 100;
 
@@ -40,6 +44,8 @@ final class ReadWindow extends DeadlineQueue.Entry {
   private final Counter skippedCounter;
   private final Counter refusedCounter;
   private final ArrayDeque<ReadCall> heldCalls = new ArrayDeque<>();
+  // The excess during a trial. It is sent last, so that the other reads stay on time.
+  private final ArrayDeque<ReadCall> deferredCalls = new ArrayDeque<>();
   private OverloadDetector detector = new OverloadDetector();
   private boolean active;
   private double limit;
@@ -95,11 +101,12 @@ final class ReadWindow extends DeadlineQueue.Entry {
     heldInRound = true;
     heldInTick = true;
     neededInInterval = true;
+    call.heldAtNanos = deadlines.clock.readNanos();
     if (heldCalls.size() < computeMaxHeldCount()) {
       heldCalls.add(call);
       pendingReads.addHeldCount(1);
     } else {
-      refuseCall(call);
+      shedCall(call);
     }
   }
 
@@ -146,14 +153,17 @@ final class ReadWindow extends DeadlineQueue.Entry {
 
   @Override
   protected void onDeadline() {
-    long lateNanos = deadlines.clock.readNanos() - getDueAtNanos();
+    long nowNanos = deadlines.clock.readNanos();
+    long lateNanos = nowNanos - getDueAtNanos();
     int tickCount = (int) Math.min(MAX_TICK_WEIGHT, 1 + lateNanos / TICK_NANOS);
     boolean full = heldInTick || !heldCalls.isEmpty();
     heldInTick = false;
     ticksWithoutReport += tickCount;
     if (detector.recordSample(
+        nowNanos,
         tickCount,
         full,
+        hasDelayedCall(nowNanos),
         pendingReads.countUnansweredReads()
             + skippedCounter.getCount()
             + refusedCounter.getCount())) {
@@ -166,9 +176,12 @@ final class ReadWindow extends DeadlineQueue.Entry {
       return;
     }
     deadlines.schedule(this, deadlines.clock.readNanos() + TICK_NANOS);
+    while (!detector.isInTrial() && !deferredCalls.isEmpty()) {
+      heldCalls.addFirst(deferredCalls.removeLast());
+    }
     // The newest are kept, since they can still be on time.
     while (heldCalls.size() > computeMaxHeldCount()) {
-      refuseCall(takeHeldCall());
+      shedCall(takeHeldCall());
     }
     while (!heldCalls.isEmpty() && heldCalls.element().hasAlternative()) {
       takeHeldCall().onLoss("node=" + peer.member.id() + " has a backlog of reads");
@@ -192,6 +205,13 @@ final class ReadWindow extends DeadlineQueue.Entry {
     }
   }
 
+  private boolean hasDelayedCall(long nowNanos) {
+    ReadCall oldest = heldCalls.peek();
+    return oldest != null
+        && (double) (nowNanos - oldest.heldAtNanos)
+            >= MIN_HELD_TIMEOUT_SHARE * (double) oldest.getTimeoutNanos();
+  }
+
   private boolean hasCapacity() {
     return !active || lastSentId - lastReadId < (long) limit;
   }
@@ -202,7 +222,7 @@ final class ReadWindow extends DeadlineQueue.Entry {
   }
 
   private void sendHeldCalls() {
-    while (!heldCalls.isEmpty() && hasCapacity()) {
+    while ((!heldCalls.isEmpty() || !deferredCalls.isEmpty()) && hasCapacity()) {
       ReadCall call = takeHeldCall();
       heldInRound = true;
       if (call.isReplyUsable(deadlines.clock.readNanos() + peer.getSustainedLatencyNanos())) {
@@ -238,16 +258,22 @@ final class ReadWindow extends DeadlineQueue.Entry {
 
   private ReadCall takeHeldCall() {
     pendingReads.addHeldCount(-1);
-    return heldCalls.remove();
+    return (heldCalls.isEmpty() ? deferredCalls : heldCalls).remove();
   }
 
-  private void refuseCall(ReadCall call) {
-    refusedCounter.increment();
-    call.onRefusal();
+  private void shedCall(ReadCall call) {
+    if (detector.isInTrial()) {
+      deferredCalls.add(call);
+      pendingReads.addHeldCount(1);
+    } else {
+      refusedCounter.increment();
+      call.onRefusal();
+    }
   }
 
   private void abandonCalls(String cause) {
-    List<ReadCall> calls = List.copyOf(heldCalls);
+    List<ReadCall> calls = Stream.concat(deferredCalls.stream(), heldCalls.stream()).toList();
+    deferredCalls.clear();
     heldCalls.clear();
     pendingReads.addHeldCount(-calls.size());
     calls.forEach(call -> call.onLoss(cause));
