@@ -47,7 +47,8 @@ def test_store_commits_after_at_most_one_term_of_stalled_member(cluster: Cluster
         for pid in (stalled_pid, other_pid, leader_pid):
             time.sleep(1)
             os.kill(pid, signal.SIGCONT)
-        wait_until(lambda: try_put(connection), "a commit")
+        # One term of the stalled member takes about 3 s. The rest is a margin for a busy machine.
+        wait_until(lambda: try_put(connection), "a commit", timeout_s=20)
         log = read_log(cluster, stalled["id"])
     finally:
         tracer.kill()

@@ -90,6 +90,11 @@ class HedgingTest {
     }
     cluster.listNodes(Role.CACHE).forEach(node -> node.replyDelay = Duration.ofMillis(28));
 
+    // A miss is refused as soon as its cache node has replied.
+    var miss = client.getAsync("b");
+    cluster.advanceMillis(28 + 27);
+    assertThat(miss).isCompletedExceptionally();
+
     assertThat(cluster.measureLatency(client.getAsync("a"))).isGreaterThan(Duration.ofMillis(28));
   }
 
