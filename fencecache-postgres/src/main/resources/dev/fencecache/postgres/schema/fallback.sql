@@ -130,7 +130,7 @@ CREATE OR REPLACE FUNCTION fencecache.export_token() RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_sort = off SET jit = off AS $$
 DECLARE
   -- More than append_batch adds to the position.
-  max_batch_length CONSTANT integer := 1000;
+  max_batch_length CONSTANT integer := fencecache.get_max_page_count() + fencecache.get_max_prefix_count();
   -- The snapshot of a running round can precede the read. That of a later round cannot.
   is_round_running CONSTANT boolean := EXISTS (
     SELECT FROM pg_locks

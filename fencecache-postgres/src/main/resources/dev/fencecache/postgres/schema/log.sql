@@ -2,6 +2,13 @@
 CREATE OR REPLACE FUNCTION fencecache.get_page_size() RETURNS integer
 LANGUAGE sql IMMUTABLE AS 'SELECT 12000';
 
+-- The most pages and changed prefixes of one batch. append_batch adds less than their sum to the position.
+CREATE OR REPLACE FUNCTION fencecache.get_max_page_count() RETURNS integer
+LANGUAGE sql IMMUTABLE AS 'SELECT 400';
+
+CREATE OR REPLACE FUNCTION fencecache.get_max_prefix_count() RETURNS integer
+LANGUAGE sql IMMUTABLE AS 'SELECT 256';
+
 -- Returns a page of the outbox rows that are visible in to_snapshot and not in from_snapshot: those
 -- that follow the given one in the order of the index outbox_order.
 CREATE OR REPLACE FUNCTION fencecache.list_writes(
@@ -106,12 +113,10 @@ CREATE OR REPLACE FUNCTION fencecache.append_batch(
   known_history_id bigint, known_position bigint, known_version_base bigint = 0, harmless_ids xid8[] = '{}')
 RETURNS fencecache.batch LANGUAGE plpgsql SET enable_sort = off SET jit = off AS $$
 DECLARE
-  max_page_count CONSTANT integer := 400;
   -- A larger batch takes a position for every page that it could have, so that its rows are read only once.
   max_counted_write_count CONSTANT integer := least(32, fencecache.get_page_size());
   -- Each prefix is a record in every slot, which precedes the later writes of all tables.
   max_unmerged_prefix_count CONSTANT integer := 32;
-  max_prefix_count CONSTANT integer := 256;
   max_check_count CONSTANT integer := 5;  -- Continuous migrations must not starve the log.
   changes record;
   head fencecache.batch;
@@ -169,7 +174,7 @@ BEGIN
   END IF;
   IF cardinality(appended.changed_prefixes) > max_unmerged_prefix_count THEN
     SELECT * INTO appended.changed_prefixes, appended.causes
-      FROM fencecache.merge_prefixes(appended.changed_prefixes, appended.causes, max_prefix_count);
+      FROM fencecache.merge_prefixes(appended.changed_prefixes, appended.causes, fencecache.get_max_prefix_count());
   END IF;
 
   IF appended.is_every_key THEN
@@ -179,7 +184,7 @@ BEGIN
     write_count := (SELECT count(*) FROM fencecache.list_writes(
                       head.snapshot, appended.snapshot, page_size => max_counted_write_count));
     IF write_count = max_counted_write_count THEN
-      appended.position := head.position + max_page_count;
+      appended.position := head.position + fencecache.get_max_page_count();
     -- An idle database gets no batch. A renumbered write gets one, so that no later round visits its dead row.
     ELSIF write_count = 0 AND appended.changed_prefixes = '{}' AND appended.history_id = head.history_id
           AND NOT has_renumbered_write THEN
