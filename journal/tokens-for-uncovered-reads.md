@@ -6,11 +6,17 @@ A cookie that only requests a probe keeps a user from going backward within one 
 
 `export_token` returns the last batch's history and position. If every recorded write is in a batch, that is an ordinary token.
 
-Otherwise the read may have shown commits without a position. The token then also has a **covering position**, by which a batch must include them. That is the next position, or 1,000 later if a round holds the log's lock, since that round's snapshot can be older than the read.
+Otherwise the read may have shown commits without a position. The token then also has a **covering position**, by which a batch must include them. That is the next position, or 656 later if a round holds the log's lock, since that round's snapshot can be older than the read. That distance is the sum of a batch's limits on pages and prefixes.
 
 The reader verifies such a token with a new probe. It survives if only restarts have followed, or if the fork is at or after the covering position. This is the rule of `CommitBound`.
 
 The covering position is stored as a key hash with distance 0, which `summarize` never emits. So the format keeps its version, and an older gateway reads the token as an ordinary one.
+
+## The model
+
+`model/fallback_tokens.pml` found no counterexample, also with 4 batches (10,095,842 states). With 4 batches and 3 faults, the search reached the memory limit after 34 million states without one.
+
+A round that is running during the read usually commits after the read's commits, so a standby with its batch has them too. The distance matters only if the round has written its commit record and is not yet visible, as during its flush. The model therefore lets a batch precede, in the WAL, any commit outside its snapshot.
 
 ## Options that failed
 
