@@ -31,7 +31,7 @@ def limit_bandwidth(port: int) -> None:
 
 
 @pytest.mark.slow
-@expect_failure("a probe's log entry follows the large commit to the only follower", is_race=True)
+@expect_failure("heartbeats and probes follow the large commit to the only follower", is_race=True)
 def test_reads_succeed_during_large_commit_over_slow_link_while_member_is_down(cluster: Cluster) -> None:
     with enter_private_network(), contextlib.ExitStack() as cleanup:
         cleanup.callback(cluster.stop_nodes)

@@ -25,7 +25,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.FileChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -213,8 +212,6 @@ final class FollowerAppender extends LogAppenderBase {
     long timeoutMillis = calls.isEmpty() ? getHeartbeatWaitTimeMs() : callTimeout.toMillis();
     if (hasUnsentEntries()) {
       timeoutMillis = POLL_INTERVAL.toMillis();
-    } else if (isLargeTransferPending()) {
-      timeoutMillis = Math.max(POLL_INTERVAL.toMillis(), getHeartbeatWaitTimeMs());
     } else if (calls.isEmpty() && announcedCommitIndex < getNextIndexToSend() - 1) {
       timeoutMillis = ANNOUNCEMENT_DELAY.toMillis();
     }
@@ -236,9 +233,6 @@ final class FollowerAppender extends LogAppenderBase {
         calls.clear();
       }
     }
-    if (isLargeTransferPending() && getHeartbeatWaitTimeMs() <= 0) {
-      sendBypassHeartbeat();
-    }
     Route route = chooseRoute(commitIndex);
     if (route != null && isCatchingUp() && !pacer.canSend()) {
       Thread.sleep(POLL_INTERVAL);
@@ -255,42 +249,6 @@ final class FollowerAppender extends LogAppenderBase {
       sendNextRequest(Route.DIRECT, getNextIndexToSend());
     } else {
       waitForSignal();
-    }
-  }
-
-  /** Ends with the calls' timeout, so a leader whose entries never arrive still steps down. */
-  private boolean isLargeTransferPending() {
-    return transferTimeout.computeNanos(countBytesInFlight()) > 0;
-  }
-
-  /**
-   * Sends an empty append that overtakes the entries in flight, which can need longer than an
-   * election timeout. Its reply acknowledges no entry, and only delays this leader's step-down.
-   */
-  private void sendBypassHeartbeat() {
-    FollowerInfo follower = getFollower();
-    follower.updateLastRpcSendTime(/* isHeartbeat= */ true);
-    TermIndex previous = getPrevious(follower.getNextIndex());
-    if (previous == null) {
-      return;
-    }
-    AppendEntriesRequestProto request =
-        getLeaderState()
-            .newAppendEntriesRequestProto(follower, List.of(), previous, CallId.getAndIncrement());
-    if (isRunning()) {
-      var _ = channel.startBypassAppend(request, callTimeout).thenAccept(this::recordBypassReply);
-    }
-  }
-
-  /** Runs on any thread. */
-  private void recordBypassReply(byte[] payload) {
-    try {
-      var reply = AppendEntriesReplyProto.parseFrom(payload);
-      if (reply.getTerm() == term && reply.getResult() != AppendResult.NOT_LEADER) {
-        getFollower().updateLastRpcResponseTime();
-      }
-    } catch (IOException e) {
-      LOGGER.debug("Cannot parse a heartbeat reply of {}", getFollowerId(), e);
     }
   }
 

@@ -52,10 +52,6 @@ final class PeerChannel {
   private final Map<Long, PendingCall> pendingCalls = new ConcurrentHashMap<>();
   private final AtomicLong lastCallId = new AtomicLong();
   private volatile PeerLink link;
-
-  /** Carries the calls that must not queue behind entries. The first one opens it. */
-  private @Nullable PeerLink bypassLink;
-
   private long silentHeartbeatCount;
   private volatile boolean reachable;
   private @Nullable String lastRejectedId;
@@ -116,7 +112,7 @@ final class PeerChannel {
 
   /** Calls the peer without blocking. Thread-safe. */
   CompletableFuture<byte[]> startCall(Procedure procedure, byte[] payload, Duration timeout) {
-    return sendRequest(procedure, payload, List.of(), timeout, /* bypassesEntries= */ false);
+    return sendRequest(procedure, payload, List.of(), timeout);
   }
 
   /** Like {@link #startCall}, for an append. Thread-safe. */
@@ -125,47 +121,21 @@ final class PeerChannel {
         Procedure.APPEND_ENTRIES,
         request.toBuilder().clearEntries().build().toByteArray(),
         request.getEntriesList().stream().map(LogEntryProto::toByteArray).toList(),
-        timeout,
-        /* bypassesEntries= */ false);
-  }
-
-  /** Starts an append without entries that can overtake the earlier calls. Thread-safe. */
-  CompletableFuture<byte[]> startBypassAppend(AppendEntriesRequestProto request, Duration timeout) {
-    return sendRequest(
-        Procedure.APPEND_ENTRIES,
-        request.toByteArray(),
-        List.of(),
-        timeout,
-        /* bypassesEntries= */ true);
+        timeout);
   }
 
   private CompletableFuture<byte[]> sendRequest(
-      Procedure procedure,
-      byte[] payload,
-      List<byte[]> entries,
-      Duration timeout,
-      boolean bypassesEntries) {
+      Procedure procedure, byte[] payload, List<byte[]> entries, Duration timeout) {
     long callId = lastCallId.incrementAndGet();
     var result = new CompletableFuture<byte[]>();
     pendingCalls.put(
         callId, new PendingCall(result, context.getClock().readNanos() + timeout.toNanos()));
     if (reachable) {
-      var request = new Request(callId, procedure, payload, entries, processId);
-      context.execute(bypassesEntries ? () -> sendOnBypassLink(request) : () -> link.send(request));
+      context.execute(() -> link.send(new Request(callId, procedure, payload, entries, processId)));
     } else {
       result.completeExceptionally(createUnreachableException());
     }
     return result.whenComplete((reply, error) -> pendingCalls.remove(callId));
-  }
-
-  private void sendOnBypassLink(Request request) {
-    // Otherwise markUnreachable has failed the call, and nothing would close the link.
-    if (reachable) {
-      if (bypassLink == null) {
-        bypassLink = new PeerLink(context, link.getMember(), new BypassLinkHandler());
-      }
-      bypassLink.send(request);
-    }
   }
 
   /** Calls the peer and waits for the result. Must not be called on the event loop. */
@@ -253,10 +223,6 @@ final class PeerChannel {
 
   private void markUnreachable() {
     reachable = false;
-    if (bypassLink != null) {
-      bypassLink.close();
-      bypassLink = null;
-    }
     pendingCalls
         .values()
         .forEach(call -> call.result.completeExceptionally(createUnreachableException()));
@@ -264,25 +230,6 @@ final class PeerChannel {
 
   private IOException createUnreachableException() {
     return new IOException(peerId + " is unreachable");
-  }
-
-  private void completeCall(Message message) {
-    PendingCall call = pendingCalls.get(message.callId());
-    if (call != null && message instanceof Reply reply) {
-      call.result.complete(reply.payload());
-    } else if (call != null && message instanceof Failure failure) {
-      call.result.completeExceptionally(new IOException(failure.error().detail()));
-    }
-  }
-
-  private final class BypassLinkHandler implements ConnectionHandler {
-    @Override
-    public void onMessage(Connection connection, Message message) {
-      if (connection.getPeerId().equals(peerId)) {
-        unansweredHeartbeatCount.set(0);
-        completeCall(message);
-      }
-    }
   }
 
   private final class LinkHandler implements ConnectionHandler {
@@ -300,10 +247,13 @@ final class PeerChannel {
     public void onMessage(Connection connection, Message message) {
       recordActivity();
       unansweredHeartbeatCount.set(0);
+      PendingCall call = pendingCalls.get(message.callId());
       if (message instanceof Heartbeat heartbeat) {
         peerProcessId = OptionalLong.of(heartbeat.processId());
-      } else {
-        completeCall(message);
+      } else if (call != null && message instanceof Reply reply) {
+        call.result.complete(reply.payload());
+      } else if (call != null && message instanceof Failure failure) {
+        call.result.completeExceptionally(new IOException(failure.error().detail()));
       }
     }
 

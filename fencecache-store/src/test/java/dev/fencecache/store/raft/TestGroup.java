@@ -292,10 +292,9 @@ final class TestGroup implements AutoCloseable {
   }
 
   /** Makes the other members reach {@code id} through a proxy, which the caller closes. */
-  ThrottledProxy throttleMember(String id, int bytesPerSecond) throws IOException {
+  StallingProxy stallLargeTransfers(String id) throws IOException {
     Member member = members.get(id);
-    var proxy =
-        new ThrottledProxy(new InetSocketAddress(member.host(), member.port()), bytesPerSecond);
+    var proxy = new StallingProxy(new InetSocketAddress(member.host(), member.port()));
     publishAddress(id, proxy.getAddress());
     return proxy;
   }

@@ -6,16 +6,22 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 
-/** Forwards TCP connections to a target, each at a limited rate. */
-final class ThrottledProxy implements AutoCloseable {
+/**
+ * Forwards TCP connections to a target, like a path that drops large packets. A connection stalls
+ * at its first large read and is closed later, while other connections continue.
+ */
+final class StallingProxy implements AutoCloseable {
+  private static final int MAX_READ_BYTES = 8 * 1024;
+
+  /** Stands for the sender's {@code TCP_USER_TIMEOUT}. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(4);
+
   private final ServerSocket listener;
   private final InetSocketAddress target;
-  private final int bytesPerSecond;
 
-  ThrottledProxy(InetSocketAddress target, int bytesPerSecond) throws IOException {
+  StallingProxy(InetSocketAddress target) throws IOException {
     this.listener = new ServerSocket(0, 0, target.getAddress());
     this.target = target;
-    this.bytesPerSecond = bytesPerSecond;
     Thread.ofPlatform().daemon().start(this::acceptConnections);
   }
 
@@ -42,13 +48,16 @@ final class ThrottledProxy implements AutoCloseable {
     }
   }
 
-  private void copyBytes(Socket source, Socket destination) {
+  private static void copyBytes(Socket source, Socket destination) {
     var buffer = new byte[128 * 1024];
     try (source;
         destination) {
       destination.setTcpNoDelay(true);
       for (int byteCount; (byteCount = source.getInputStream().read(buffer)) >= 0; ) {
-        Thread.sleep(Duration.ofSeconds(byteCount).dividedBy(bytesPerSecond));
+        if (byteCount > MAX_READ_BYTES) {
+          Thread.sleep(STALL_TIMEOUT);
+          return;
+        }
         destination.getOutputStream().write(buffer, 0, byteCount);
       }
     } catch (IOException | InterruptedException _) {
