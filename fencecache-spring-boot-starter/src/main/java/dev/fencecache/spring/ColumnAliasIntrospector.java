@@ -2,16 +2,16 @@ package dev.fencecache.spring;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
-import com.fasterxml.jackson.annotation.JsonGetter;
 import com.fasterxml.jackson.annotation.JsonIgnore;
-import com.fasterxml.jackson.annotation.JsonProperty;
-import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.PropertyNamingStrategy;
+import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
+import com.fasterxml.jackson.databind.introspect.AnnotatedField;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
@@ -29,6 +29,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
+import org.springframework.beans.BeanUtils;
 import org.springframework.util.ReflectionUtils;
 import org.springframework.util.StringUtils;
 
@@ -106,47 +107,72 @@ final class ColumnAliasIntrospector extends JacksonAnnotationIntrospector {
   }
 
   @Override
+  public @Nullable Object findNamingStrategy(AnnotatedClass type) {
+    return super.findNamingStrategy(type) instanceof Class<?> strategyClass
+        ? new ColumnNamingStrategy(
+            BeanUtils.instantiateClass(strategyClass, PropertyNamingStrategy.class))
+        : null;
+  }
+
+  /**
+   * Applies Jackson's annotations on a field {@code isActive} with a column to {@code setActive}.
+   */
+  @Override
+  public @Nullable PropertyName findRenameByField(
+      MapperConfig<?> config, AnnotatedField field, PropertyName implicitName) {
+    if (!field.getName().matches("is[A-Z].*") || listJpaColumnNames(field).isEmpty()) {
+      return null;
+    }
+    String accessorName = StringUtils.uncapitalize(field.getName().substring(2));
+    return ReflectionUtils.findField(field.getDeclaringClass(), accessorName) == null
+        ? PropertyName.construct(accessorName)
+        : null;
+  }
+
+  @Override
   public @Nullable PropertyName findNameForDeserialization(Annotated member) {
-    List<PropertyName> columnNames = listJpaColumnNames(member);
-    return columnNames.isEmpty() ? super.findNameForDeserialization(member) : columnNames.get(0);
+    return selectExplicitName(member, super.findNameForDeserialization(member));
   }
 
   /** A getter's name also applies to its field and setter. */
   @Override
   public @Nullable PropertyName findNameForSerialization(Annotated member) {
-    List<PropertyName> columnNames = listJpaColumnNames(member);
-    return columnNames.isEmpty() ? super.findNameForSerialization(member) : columnNames.get(0);
+    return selectExplicitName(member, super.findNameForSerialization(member));
+  }
+
+  /**
+   * An explicit name makes Jackson select a member, so only one that has {@code @Column} or a
+   * {@code jacksonName} gets the column's. {@link ColumnNamingStrategy} names the others.
+   */
+  private static @Nullable PropertyName selectExplicitName(
+      Annotated member, @Nullable PropertyName jacksonName) {
+    // The compiler does not copy @Column to a parameter of a record's constructor.
+    boolean isComponent =
+        member instanceof AnnotatedParameter parameter && parameter.getDeclaringClass().isRecord();
+    List<PropertyName> columnNames =
+        isComponent || (jacksonName != null && jacksonName.hasSimpleName())
+            ? listJpaColumnNames(member)
+            : listOwnColumnNames(member);
+    return columnNames.isEmpty() ? jacksonName : columnNames.get(0);
   }
 
   /** Returns the column names from {@code @Column} on any member of the element's property. */
   static List<PropertyName> listJpaColumnNames(@Nullable Annotated element) {
-    // An explicit name would limit @JsonIgnore to one member, and leave the setter its own column.
-    if (!(element instanceof AnnotatedMember member)
-        || member.getAllAnnotations() == null
-        || isIgnored(member)) {
-      return List.of();
-    }
-    List<PropertyName> names =
-        LogicalProperty.listColumnNames(member.getAllAnnotations().annotations());
-    return names.isEmpty()
+    List<PropertyName> names = listOwnColumnNames(element);
+    return names.isEmpty() && element instanceof AnnotatedMember member && !isIgnored(member)
         ? LogicalProperty.findProperty(member.getDeclaringClass(), member)
-            .filter(property -> canRenameMember(member, property))
             .map(LogicalProperty::listColumnNames)
             .orElse(names)
         : names;
   }
 
-  /** A name must neither make a constructor a creator, nor restore an ignored property. */
-  private static boolean canRenameMember(AnnotatedMember member, LogicalProperty property) {
-    if (Stream.of(JsonProperty.class, JsonSetter.class, JsonGetter.class)
-        .anyMatch(member::hasAnnotation)) {
-      return true;
-    }
-    return member instanceof AnnotatedParameter
-        ? member.getDeclaringClass().isRecord()
-        : LogicalProperty.isAccessor(member.getMember())
-            && !member.getName().startsWith("with")
-            && (!property.isIgnored() || findFlagField(member) != null);
+  /** An explicit name would limit {@code @JsonIgnore} to one member of the property. */
+  private static List<PropertyName> listOwnColumnNames(@Nullable Annotated element) {
+    return element instanceof AnnotatedMember member
+            && member.getAllAnnotations() != null
+            && !isIgnored(member)
+        ? LogicalProperty.listColumnNames(member.getAllAnnotations().annotations())
+        : List.of();
   }
 
   private static boolean isIgnored(AnnotatedMember member) {

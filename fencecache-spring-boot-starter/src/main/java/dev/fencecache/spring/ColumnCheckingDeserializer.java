@@ -63,7 +63,8 @@ final class ColumnCheckingDeserializer extends DelegatingDeserializer {
         DeserializationConfig config, BeanDescription description) {
       var knownNames = new HashSet<String>();
       for (BeanPropertyDefinition property : description.findProperties()) {
-        if (property.couldDeserialize()) {
+        // Jackson also sets a private field that has a visible getter.
+        if (property.couldDeserialize() || property.hasField()) {
           knownNames.add(property.getInternalName());
         }
       }

@@ -76,7 +76,9 @@ record EntityAttribute(
     for (Class<?> owner = type.getRawClass(); owner != entityClass; owner = owner.getSuperclass()) {
       JpaAnnotations.checkSubclass(owner);
       for (Field field : owner.getDeclaredFields()) {
-        if (Modifier.isStatic(field.getModifiers()) || field.isSynthetic()) {
+        if (Modifier.isStatic(field.getModifiers())
+            || field.isSynthetic()
+            || isIgnoredTransient(field)) {
           continue;
         }
         AccessibleObject writer = selectWriter(field, type.getRawClass());
@@ -87,6 +89,10 @@ record EntityAttribute(
       }
     }
     return attributes;
+  }
+
+  static boolean isIgnoredTransient(Field field) {
+    return !isPersistent(field) && LogicalProperty.hasIgnoreMarker(field);
   }
 
   /** Returns the setter that {@code subclass} has for {@code field}, or else the field. */

@@ -115,13 +115,19 @@ final class EntityMapping {
 
   /** Hibernate does not know the field, so Jackson decodes its value. */
   private static Binding bindSubclassField(EntityAttribute field) {
-    if (field.type().hasRawClass(Optional.class)) {
-      throw new IllegalArgumentException("field=" + field.name() + " must not be an Optional");
+    if (!field.isTransient()) {
+      requireNoOptional(field);
     }
     return createBinding(
         field,
         (parser, context) -> context.readValue(new SignedByteParser(parser), field.type()),
         /* hibernateEntity= */ null);
+  }
+
+  private static void requireNoOptional(EntityAttribute field) {
+    if (field.type().hasRawClass(Optional.class)) {
+      throw new IllegalArgumentException("field=" + field.name() + " must not be an Optional");
+    }
   }
 
   private Binding bindColumn(EntityAttribute attribute) {
@@ -191,8 +197,11 @@ final class EntityMapping {
       EntityAttribute attribute = binding.attribute();
       try {
         TokenBuffer column = findColumn(binding, columns);
-        if (column == null && attribute.isTransient()) {
-          continue;
+        if (attribute.isTransient()) {
+          if (column == null) {
+            continue;
+          }
+          requireNoOptional(attribute);
         }
         if (column != null) {
           attribute.setValue(entity, decodeColumn(binding, column, context));

@@ -82,8 +82,10 @@ final class JpaAnnotations {
   /** Checks a plain subclass of a JPA class, whose fields have the mapping of its columns. */
   static void checkSubclass(Class<?> type) {
     for (Field field : type.getDeclaredFields()) {
-      checkElement(field);
-      requireNoAnnotation(field, name -> name.startsWith(JACKSON_PREFIX));
+      if (!EntityAttribute.isIgnoredTransient(field)) {
+        checkElement(field);
+        requireNoAnnotation(field, name -> name.startsWith(JACKSON_PREFIX));
+      }
     }
     for (Method method : type.getDeclaredMethods()) {
       requireNoAnnotation(

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.AnnotatedElement;
-import java.lang.reflect.Field;
 import java.lang.reflect.Member;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -73,18 +72,29 @@ record LogicalProperty(String name, List<AccessibleObject> members) {
     return !Modifier.isStatic(member.getModifiers()) && !member.isSynthetic();
   }
 
-  static boolean isAccessor(Member member) {
+  private static boolean isAccessor(Member member) {
     return member instanceof Method && ACCESSOR_PREFIX.matcher(member.getName()).find();
   }
 
   private static String resolveName(Class<?> owner, Member member) {
-    if (member instanceof Field
+    if (!(member instanceof Method method)
         || (owner.isRecord() && ReflectionUtils.findField(owner, member.getName()) != null)) {
       return member.getName();
     }
     String name =
         StringUtils.uncapitalize(ACCESSOR_PREFIX.matcher(member.getName()).replaceFirst(""));
-    return findFieldName(owner, name).orElse(name);
+    return findFieldName(owner, name)
+        .filter(fieldName -> !hasExactAccessorBeside(owner, method, fieldName))
+        .orElse(name);
+  }
+
+  /** Beside {@code getUserName}, {@code getUsername} is not an accessor of {@code userName}. */
+  private static boolean hasExactAccessorBeside(Class<?> owner, Method method, String fieldName) {
+    String exactName =
+        (method.getParameterCount() == 0 ? "get" : "set") + StringUtils.capitalize(fieldName);
+    return !exactName.equals(method.getName())
+        && exactName.equalsIgnoreCase(method.getName())
+        && ReflectionUtils.findMethod(owner, exactName, method.getParameterTypes()) != null;
   }
 
   private static String resolveParameterName(Class<?> owner, AnnotatedParameter parameter) {
@@ -112,7 +122,7 @@ record LogicalProperty(String name, List<AccessibleObject> members) {
     return members.stream().anyMatch(LogicalProperty::hasIgnoreMarker);
   }
 
-  private static boolean hasIgnoreMarker(AnnotatedElement element) {
+  static boolean hasIgnoreMarker(AnnotatedElement element) {
     JsonIgnore annotation = element.getAnnotation(JsonIgnore.class);
     return annotation != null && annotation.value();
   }

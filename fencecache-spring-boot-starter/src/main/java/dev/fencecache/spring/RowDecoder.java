@@ -73,7 +73,7 @@ final class RowDecoder {
         // A later modifier runs first, so the check sees the names that the one above has restored.
         .addModule(
             new SimpleModule().setDeserializerModifier(new ColumnCheckingDeserializer.Modifier()))
-        .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+        .propertyNamingStrategy(new ColumnNamingStrategy(PropertyNamingStrategies.SNAKE_CASE))
         .disable(
             DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
             DeserializationFeature.ACCEPT_FLOAT_AS_INT)
