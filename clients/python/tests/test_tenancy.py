@@ -168,9 +168,19 @@ def test_needs_no_grant_for_role_without_own_tables(product: Product, cursor: An
 
 
 @pytest.mark.parametrize("statement", [
-    'UPDATE "shop_user" SET "role" = 1', "SELECT set_config('audit.user', %s, true)", "SET lock_timeout = 0"])
+    'UPDATE "shop_user" SET "role" = 1', "SELECT set_config('audit.user', %s, true)", "SET lock_timeout = 0",
+    "UPDATE member SET role = %s", "SELECT 1; UPDATE member\nSET schema=%s",
+    'INSERT INTO "member" VALUES (1) ON CONFLICT("id") DO UPDATE SET "role" = EXCLUDED."role"'])
 def test_ignores_unrelated_statement(statement: str) -> None:
     assert not can_change_search_path(statement.lower())
+
+
+@pytest.mark.parametrize("statement", [
+    " SET role = tenant", 'SET LOCAL "role" = tenant', "SET role TO tenant", "RESET ROLE", "SET SCHEMA 'tenant'",
+    "UPDATE member SET role = 1; SET role = tenant", "/* comment */ SET role = tenant", "-- comment\nSET role = tenant",
+    "DO $$ BEGIN SET role = tenant; END $$", "DO $$ BEGIN EXECUTE 'SET role = tenant'; END $$"])
+def test_detects_change_of_role_or_schema(statement: str) -> None:
+    assert can_change_search_path(statement.lower())
 
 
 def test_refuses_search_path_that_a_backend_sets_for_each_cursor(product: Product, cursor: Any) -> None:

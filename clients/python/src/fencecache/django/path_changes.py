@@ -9,9 +9,11 @@ SEARCH_PATH_CHANGES = [
     re.compile("search_path"),
     # Any call, unless a literal names another setting.
     re.compile(r"set_config(?!\s*\(\s*'(?!role'|session_authorization')[\w.]+'\s*,)"),
-    # In the ORM's UPDATE, a quoted table precedes SET.
-    re.compile(r"""set(?<!" set)\s+((session|local)\s+)?"?(role|schema|session(\s+|_)authorization)\b"""),
 ]
+ROLE_OR_SCHEMA_CHANGE = re.compile(
+    r"""set\s+((session|local)\s+)?"?(role|schema|session(\s+|_)authorization)\b"?(?P<assignment>\s*=)?""")
+# A statement can follow these tokens, also in a DO block or in the literal of its EXECUTE.
+STATEMENT_SEPARATORS = (";", "*/", "'", "begin", "then", "else", "loop")
 MAX_KNOWN_STATEMENT_COUNT = 256
 
 
@@ -30,7 +32,17 @@ def set_verified_views(connection: Any, view_names: set[str] | None) -> None:
 
 
 def can_change_search_path(lower_case_sql: str) -> bool:
-    return any(pattern.search(lower_case_sql) for pattern in SEARCH_PATH_CHANGES)
+    if any(pattern.search(lower_case_sql) for pattern in SEARCH_PATH_CHANGES):
+        return True
+    # Inside a statement, "SET role =" assigns a column.
+    return any(not match["assignment"] or is_statement_start(lower_case_sql, match.start())
+               for match in ROLE_OR_SCHEMA_CHANGE.finditer(lower_case_sql))
+
+
+def is_statement_start(lower_case_sql: str, index: int) -> bool:
+    """Returns whether a statement can start at `index`. That includes any position after a comment."""
+    previous_line = lower_case_sql[:index].rstrip().rpartition("\n")[2]
+    return not previous_line or "--" in previous_line or previous_line.endswith(STATEMENT_SEPARATORS)
 
 
 def observe_search_path(cursor: Any, sql: Any, parameters: Any) -> None:
