@@ -68,6 +68,11 @@ public final class EngineClient implements ClusterClient, SessionFloors {
   }
 
   @Override
+  public long getTimeoutNanos() {
+    return engine.getTimeout().toNanos();
+  }
+
+  @Override
   public boolean hasJsonValues() {
     return engine.hasJsonValues();
   }

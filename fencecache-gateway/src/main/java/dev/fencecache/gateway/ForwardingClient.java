@@ -56,6 +56,11 @@ final class ForwardingClient implements ClusterClient {
   }
 
   @Override
+  public long getTimeoutNanos() {
+    return client.getTimeoutNanos();
+  }
+
+  @Override
   public boolean hasJsonValues() {
     return client.hasJsonValues();
   }

@@ -24,6 +24,7 @@ import dev.fencecache.core.data.ViewTemplate;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.ClusterClient;
 import dev.fencecache.gateway.command.SessionPosition;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -39,10 +40,13 @@ import java.util.stream.Stream;
 
 /** A client over an in-memory table. While it is paused, the test completes calls in any order. */
 final class ScriptedClient implements ClusterClient {
+  static final Duration TIMEOUT = Duration.ofSeconds(3);
+
   final List<TransactionRequest> transactions = new ArrayList<>();
   final List<ReadRequirement> requirements = new ArrayList<>();
   final List<Runnable> pendingCalls = new ArrayList<>();
   final Set<Key> nearCacheKeys = new HashSet<>();
+  final Set<Key> unpausedKeys = new HashSet<>();
   ReadCallback lastReadCallback;
   Runnable beforeNearRead = () -> {};
   final Set<Thread> callingThreads = ConcurrentHashMap.newKeySet();
@@ -111,6 +115,7 @@ final class ScriptedClient implements ClusterClient {
     requirements.add(requirement);
     lastReadCallback = callback;
     submitCall(
+        paused && !unpausedKeys.contains(key),
         () -> {
           if (errorForKey.apply(key) != null) {
             callback.onFailure(errorForKey.apply(key));
@@ -203,6 +208,11 @@ final class ScriptedClient implements ClusterClient {
   }
 
   @Override
+  public long getTimeoutNanos() {
+    return TIMEOUT.toNanos();
+  }
+
+  @Override
   public boolean hasJsonValues() {
     return jsonValues;
   }
@@ -286,8 +296,12 @@ final class ScriptedClient implements ClusterClient {
   }
 
   private void submitCall(Runnable call) {
+    submitCall(paused, call);
+  }
+
+  private void submitCall(boolean isDelayed, Runnable call) {
     callingThreads.add(Thread.currentThread());
-    if (paused) {
+    if (isDelayed) {
       pendingCalls.add(call);
     } else {
       call.run();

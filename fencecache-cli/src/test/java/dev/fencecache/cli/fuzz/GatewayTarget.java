@@ -194,6 +194,11 @@ record GatewayTarget(BiConsumer<ConnectionRegistry, Channel> initializer, List<S
     }
 
     @Override
+    public long getTimeoutNanos() {
+      return ReadRequirement.MAX_TIMEOUT.toNanos();
+    }
+
+    @Override
     public Lineage getLineage() {
       return Lineage.of(POSITION.historyId());
     }

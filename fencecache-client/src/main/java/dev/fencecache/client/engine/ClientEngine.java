@@ -187,6 +187,10 @@ public final class ClientEngine {
     return jsonValues;
   }
 
+  public Duration getTimeout() {
+    return timeout;
+  }
+
   /** Returns {@code message} with the reason why the primary refuses probes, if any. */
   public String appendRefusalReason(String message) {
     return prober.appendRefusalReason(message);

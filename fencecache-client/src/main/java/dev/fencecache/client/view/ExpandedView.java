@@ -5,7 +5,9 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.ViewTemplate;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -83,21 +85,30 @@ public final class ExpandedView {
     return true;
   }
 
+  /** Passes the key and answer of each part, including the root, to {@code consumer}. */
+  public void forEachPart(BiConsumer<Key, Answer> consumer) {
+    for (Part part : parts) {
+      consumer.accept(part.key, part.getAnswer());
+    }
+  }
+
+  /** Returns the sum of {@code function} over the keys of the parts, including the root. */
+  public int sumOverKeys(ToIntFunction<Key> function) {
+    int sum = 0;
+    for (Part part : parts) {
+      sum += function.applyAsInt(part.key);
+    }
+    return sum;
+  }
+
   /** Returns the proven age of the oldest part. */
   public long getAgeNanos() {
     return ageNanos;
   }
 
-  /**
-   * Returns the present age by {@link PartSource#recheckStaleness}, given as {@code ageFunction}.
-   */
-  public long recheckStaleness(ToLongFunction<Answer> ageFunction) {
-    return computeAgeNanos(parts, ageFunction);
-  }
-
   /** Returns this view with its present age, or null if a part has expired. */
   public @Nullable ExpandedView renewAge(ToLongFunction<Answer> ageFunction) {
-    long presentAgeNanos = recheckStaleness(ageFunction);
+    long presentAgeNanos = computeAgeNanos(parts, ageFunction);
     return presentAgeNanos < 0 ? null : new ExpandedView(answer, parts, presentAgeNanos);
   }
 }

@@ -60,6 +60,9 @@ public interface ClusterClient {
 
   SessionPosition getSessionPosition();
 
+  /** Returns the timeout of a read whose requirement has none. */
+  long getTimeoutNanos();
+
   String formatToken(LogPosition floor);
 
   /** Returns whether an earlier answer still passes the freshness rule. */

@@ -43,13 +43,16 @@ public final class CommandQueue {
     /** Called after each run of the queue, which can write replies and change its size. */
     void onProgress();
 
+    /** Returns whether the gateway is so far below its buffer limit that views may use more. */
+    boolean hasSpareMemory();
+
     /** Reads a monotonic clock. */
     long readNanos();
   }
 
   private final ConnectionFloor floor;
   private final ReadWindow readWindow;
-  private final ExpansionQueue expansionQueue = new ExpansionQueue();
+  private final ExpansionQueue expansionQueue = new ExpansionQueue(this);
   private final Output output;
   private final ArrayDeque<Command> started = new ArrayDeque<>();
   private final ArrayDeque<Command> waiting = new ArrayDeque<>();
@@ -114,7 +117,7 @@ public final class CommandQueue {
         advanceRequested = false;
         writeReplies();
         boolean commandStarted = startNextCommand();
-        boolean expansionStarted = expansionQueue.startNextExpansion(replyCount);
+        boolean expansionStarted = expansionQueue.startNextExpansion();
         boolean readSent = readWindow.sendNextRead();
         advanceRequested |= commandStarted || expansionStarted || readSent;
       }
@@ -143,7 +146,7 @@ public final class CommandQueue {
     return byteCount;
   }
 
-  /** Returns {@link #getByteCount} plus the approximate heap size of the parts of views. */
+  /** Returns {@link #getByteCount} plus the approximate heap size of the incomplete views. */
   public long getHeapBytes() {
     return byteCount + expansionQueue.getPartBytes();
   }
@@ -198,6 +201,10 @@ public final class CommandQueue {
 
   boolean isWritable() {
     return output.isWritable();
+  }
+
+  boolean hasSpareMemory() {
+    return output.hasSpareMemory();
   }
 
   boolean isFirst(Command command) {

@@ -11,6 +11,7 @@ public final class CompositeCommand extends Command {
   private final List<ReadCommand> reads;
   private final long requestBytes;
   private long valueBytes;
+  private long pendingPartBytes;
 
   // The number of leading reads that have results whose versions are in order.
   private int preparedCount;
@@ -72,6 +73,14 @@ public final class CompositeCommand extends Command {
 
   void addValueBytes(int difference) {
     valueBytes += difference;
+  }
+
+  long getPendingPartBytes() {
+    return pendingPartBytes;
+  }
+
+  void addPendingPartBytes(long difference) {
+    pendingPartBytes += difference;
   }
 
   /** Repeats all reads that have expired, concurrently, and returns whether there were none. */

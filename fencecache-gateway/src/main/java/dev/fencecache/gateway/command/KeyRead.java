@@ -25,10 +25,9 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
   private final Key key;
   private @Nullable Answer answer;
 
-  /** Set only while the parts await the check of their floors, which costs viewBytes. */
-  private @Nullable ExpandedView view;
+  /** Set only for a view whose floors can need a second check. Counts in the connection's bytes. */
+  private @Nullable PackedParts parts;
 
-  private long viewBytes;
   private boolean isExpanded;
   private @Nullable FenceCacheException error;
   private long ageNanos;
@@ -121,28 +120,27 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
 
   /** Updates the answer's age, and returns whether it still meets the staleness floor. */
   boolean recheckStaleness(ClusterClient client) {
-    ageNanos =
-        view == null
-            ? client.recheckStaleness(getAnswer())
-            : view.recheckStaleness(client::recheckStaleness);
+    // The answer of a view is as old as its oldest part.
+    ageNanos = client.recheckStaleness(getAnswer());
     return ageNanos >= 0;
   }
 
   /** Returns whether each part of the answer still passes the freshness rule. */
   boolean recheckFloors(ClusterClient client) {
-    return view == null
+    return parts == null
         ? isExpanded || client.recheck(key, getAnswer(), command.getRequirement())
-        : recheckPartFloors(view);
+        : parts.recheckFloors(client, command.getRequirement());
   }
 
   /** Discards the answer, if any, and returns the size of its value. */
   int discardAnswer() {
     int byteCount = answer == null ? 0 : countValueBytes(answer);
     answer = null;
-    view = null;
     isExpanded = false;
-    command.getQueue().getExpansionQueue().addPartBytes(-viewBytes);
-    viewBytes = 0;
+    if (parts != null) {
+      command.getQueue().addBytes(-parts.getByteCount());
+      parts = null;
+    }
     return byteCount;
   }
 
@@ -170,12 +168,12 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
           .getExpansionQueue()
           .addExpansion(
               command,
-              () ->
+              requirement ->
                   ViewExpansion.expandViews(
                       source,
                       List.of(key),
                       List.of(new ReadOutcome(root, null)),
-                      command.getRequirement(),
+                      requirement,
                       outcomes -> completeExpansion(source, outcomes.getFirst())));
     } else {
       command.completeStep();
@@ -183,13 +181,13 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
   }
 
   private void completeExpansion(PacedPartSource source, ViewOutcome outcome) {
-    long partBytes = source.getPartBytes();
     source.releaseBytes();
     if (outcome.view() != null) {
-      completeWithView(outcome.view(), partBytes);
+      completeWithView(outcome.view());
     } else if (source.wasReservationRefused()) {
       command.completeStep();
     } else {
+      command.getQueue().getExpansionQueue().recordFailedView();
       completeWithError(requireNonNull(outcome.error()));
     }
   }
@@ -201,16 +199,16 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
     command.completeStep();
   }
 
-  private void completeWithView(ExpandedView newView, long partBytes) {
-    int valueBytes = countValueBytes(newView.getAnswer());
-    if (command.tryReserve(valueBytes)) {
-      answer = newView.getAnswer();
+  /** A view with parts of two histories is read again, since one of them has ended. */
+  private void completeWithView(ExpandedView view) {
+    Answer expanded = view.getAnswer();
+    if (view.allPartsMatch((_, part) -> part.historyId() == expanded.historyId())
+        && command.tryReserve(countValueBytes(expanded))) {
+      answer = expanded;
       isExpanded = true;
-      if (!canDiscardParts(newView)) {
-        view = newView;
-        // The parts hold a second copy of the value's bytes.
-        viewBytes = partBytes + valueBytes;
-        command.getQueue().getExpansionQueue().addPartBytes(viewBytes);
+      if (!canDiscardParts(view)) {
+        parts = new PackedParts(view);
+        command.getQueue().addBytes(parts.getByteCount());
       }
     }
     command.completeStep();
@@ -218,19 +216,14 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
 
   /**
    * Returns whether the parts have met their floors after every earlier reply. Only staleness is
-   * then checked again. Within one history, the expanded answer is as old as the oldest part.
+   * then checked again.
    */
-  private boolean canDiscardParts(ExpandedView newView) {
-    long historyId = newView.getAnswer().historyId();
-    return command.followsOnlyWrittenReplies()
-        && newView.allPartsMatch((_, part) -> part.historyId() == historyId)
-        && (command.isOrdered() || recheckPartFloors(newView));
-  }
-
-  private boolean recheckPartFloors(ExpandedView checkedView) {
+  private boolean canDiscardParts(ExpandedView view) {
     ClusterClient client = command.getQueue().getClient();
     ReadRequirement requirement = command.getRequirement();
-    return checkedView.allPartsMatch((partKey, part) -> client.recheck(partKey, part, requirement));
+    return command.followsOnlyWrittenReplies()
+        && (command.isOrdered()
+            || view.allPartsMatch((partKey, part) -> client.recheck(partKey, part, requirement)));
   }
 
   private void completeWithError(FenceCacheException failure) {

@@ -70,11 +70,6 @@ final class PacedPartSource implements PartSource {
     return reservationRefused;
   }
 
-  /** Returns the approximate heap size of the parts, without their values. */
-  long getPartBytes() {
-    return partBytes;
-  }
-
   void releaseBytes() {
     command.releaseBytes(reservedBytes);
     reservedBytes = 0;
@@ -109,6 +104,7 @@ final class PacedPartSource implements PartSource {
             .readNearCache(keys.subList(nextIndex, keys.size()), requirement, this::addHit);
         if (nextIndex < outcomes.length) {
           pendingCount++;
+          queue.getExpansionQueue().addUnsentReads(1);
           queue.getReadWindow().addRead(new PartRead(this, nextIndex++));
         }
       }
@@ -153,6 +149,7 @@ final class PacedPartSource implements PartSource {
     @Override
     public void send(int expectedBytes) {
       chargedBytes = expectedBytes;
+      queue.getExpansionQueue().addUnsentReads(-1);
       if (firstError == null) {
         queue.getClient().read(batch.keys.get(index), batch.requirement, this);
       } else {

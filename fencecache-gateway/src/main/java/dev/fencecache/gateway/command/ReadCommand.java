@@ -201,13 +201,16 @@ public final class ReadCommand extends Command {
     return ordered;
   }
 
-  /** Returns the approximate heap size of the parts of the views that are not yet complete. */
+  /** Returns the approximate heap size of the parts of the whole reply's incomplete views. */
   long getPendingPartBytes() {
-    return pendingPartBytes;
+    return composite == null ? pendingPartBytes : composite.getPendingPartBytes();
   }
 
   void addPendingPartBytes(long difference) {
     pendingPartBytes += difference;
+    if (composite != null) {
+      composite.addPendingPartBytes(difference);
+    }
   }
 
   @Override

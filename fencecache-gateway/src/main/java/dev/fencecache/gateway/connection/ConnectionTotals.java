@@ -121,6 +121,11 @@ public final class ConnectionTotals {
     bufferedBytes.addAndGet(difference);
   }
 
+  /** Returns whether the connections use under a quarter of the limit, with unreported bytes. */
+  boolean hasSpareMemory(long unreportedBytes) {
+    return bufferedBytes.get() + unreportedBytes < limits.maxBufferedBytes() / 4;
+  }
+
   /**
    * Returns the loop that must close a connection, or null within the buffer limit. That is the one
    * that buffers the most. If it lags, {@code caller} also stays within an equal share.

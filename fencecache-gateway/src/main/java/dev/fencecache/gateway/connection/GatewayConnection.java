@@ -65,6 +65,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   private boolean awaitingDrain;
   private boolean repliesEnded;
   private long reportedBytes;
+  private long reportedQueueBytes;
   private long reportedReplyCount;
   private long stallStartNanos;
   private long replyCountAtStallStart = -1;
@@ -169,6 +170,11 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
       runPending = true;
       channel.eventLoop().execute(this::serveRequests);
     }
+  }
+
+  @Override
+  public final boolean hasSpareMemory() {
+    return registry.getTotals().hasSpareMemory(queue.getHeapBytes() - reportedQueueBytes);
   }
 
   @Override
@@ -389,7 +395,8 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
           .writeAndFlush(Unpooled.EMPTY_BUFFER)
           .addListener(written -> handleDrain(written.isSuccess()));
     }
-    long byteDifference = getInputBytes() + queue.getHeapBytes() + outputBytes - reportedBytes;
+    reportedQueueBytes = queue.getHeapBytes();
+    long byteDifference = getInputBytes() + reportedQueueBytes + outputBytes - reportedBytes;
     long requestCount = queue.getReplyCount() - reportedReplyCount;
     reportedBytes += byteDifference;
     reportedReplyCount += requestCount;

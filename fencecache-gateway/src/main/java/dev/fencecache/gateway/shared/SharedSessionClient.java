@@ -75,6 +75,11 @@ public final class SharedSessionClient implements ClusterClient {
   }
 
   @Override
+  public long getTimeoutNanos() {
+    return local.getTimeoutNanos();
+  }
+
+  @Override
   public boolean hasJsonValues() {
     return local.hasJsonValues();
   }
