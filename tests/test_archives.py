@@ -14,6 +14,8 @@ from harness import FENCECACHE, Cluster, Database
 
 VERSION = "0.1.0"
 README_PORT = 5432
+# Stands for `sudo -u USER psql`, since the test's server has no Unix socket.
+SUDO_FUNCTION = 'sudo() { PGHOST=127.0.0.1 PGUSER=$2 "${@:3}"; }\n'
 TOOL_CLASS = re.compile(r"dev/fencecache/(tools|workload|benchmarks|simulator|simulatedruntime|postgres/local)/")
 
 
@@ -31,24 +33,27 @@ def install_server(directory: Path) -> Iterator[Cluster]:
     cluster.stop_nodes()
 
 
-@pytest.fixture(name="shop_database")
-def create_shop_database(directory: Path) -> Iterator[Database]:
+@pytest.fixture(name="password_database")
+def create_password_database(directory: Path) -> Iterator[Database]:
     database = Database(directory / "postgres", README_PORT)
     database.create_primary()
-    database.run_program("createuser", "shop", "--role", "pg_read_all_stats")
-    database.run_program("createdb", "shop", "--owner", "shop")
+    # As on Debian, only the superuser needs no password.
+    (database.directory / "pg_hba.conf").write_text(
+        "host all postgres all trust\nhost all all all scram-sha-256\n")
+    database.stop_server()
+    database.start_server()
     yield database
     database.stop_server()
 
 
-@pytest.mark.usefixtures("shop_database")
+@pytest.mark.usefixtures("password_database")
 def test_server_archive_runs_postgres_example_of_readme(installation: Cluster) -> None:
     home = installation.program.parent
     blocks = re.findall(r"```sh\n(.*?)```", (home / "README.md").read_text(), re.DOTALL)
     example = next(block for block in blocks if "postgres install" in block)
     expected_values = re.findall(r"^# (\{.*)", example, re.MULTILINE)
 
-    output = subprocess.check_output(["bash", "-euc", example], cwd=home, text=True, timeout=600)
+    output = subprocess.check_output(["bash", "-euc", SUDO_FUNCTION + example], cwd=home, text=True, timeout=600)
 
     assert "confirm_primary()" in output
     assert expected_values
