@@ -97,7 +97,7 @@ CREATE OR REPLACE FUNCTION fencecache.hash_unique_indexes(table_id oid) RETURNS 
 BEGIN
   RETURN hash_array_extended(ARRAY(
     SELECT DISTINCT concat_ws('/', key_numbers, indcollation, indnullsnotdistinct,
-             regexp_replace(concat(indexprs, '/', indpred), ':(location|list_start|list_end) -?\d+', '', 'g'),
+             regexp_replace(concat(indexprs, '/', indpred), ':(location|list_start|list_end) -?[0-9]+', '', 'g'),
              ARRAY(SELECT concat(atttypid, ':', attcollation) FROM pg_attribute
                     WHERE attrelid = table_id AND attnum = ANY (key_numbers) ORDER BY attnum)) COLLATE "C"
       FROM pg_index, LATERAL (SELECT (indkey::int2[])[:indnkeyatts - 1]) keys (key_numbers)

@@ -103,11 +103,11 @@ BEGIN
     IF item.indexprs IS NOT NULL OR item.indpred IS NOT NULL THEN
       column_names := column_names || ARRAY(
         SELECT DISTINCT fencecache.find_column_name(table_id, match[1]::int2)
-          FROM regexp_matches(concat(item.indexprs, item.indpred), ':varattno (\d+)', 'g') match);
+          FROM regexp_matches(concat(item.indexprs, item.indpred), ':varattno ([0-9]+)', 'g') match);
     END IF;
     indexes := indexes || jsonb_build_object(
       'seed', hashtextextended(concat(table_id, (item.indkey::int2[])[:item.indnkeyatts - 1],
-                                      ARRAY(SELECT (regexp_matches(item.indexprs, ':varattno (\d+)', 'g'))[1])), 0),
+                                      ARRAY(SELECT (regexp_matches(item.indexprs, ':varattno ([0-9]+)', 'g'))[1])), 0),
       'column_names', column_names, 'parts', parts, 'predicate', pg_get_expr(item.indpred, table_id),
       'is_trusted', (item.indexprs IS NULL AND item.indpred IS NULL) OR fencecache.has_trusted_expressions(item.indexrelid),
       'has_distinct_nulls', NOT item.indnullsnotdistinct);
