@@ -6,6 +6,7 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.failover.FailoverMode;
 import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.failover.Problem;
 import dev.fencecache.postgres.local.LocalServer;
 import dev.fencecache.postgres.local.Programs;
 import java.nio.file.Path;
@@ -109,6 +110,9 @@ class OutageIT extends PostgresFixture {
     server.start();
     closeResource(origin);
 
+    TestOrigin.waitUntil(() -> backup.canProbe() || backup.hasProblem(Problem.REPLACED));
+    assertThat(backup.canProbe()).as("probe before the confirmation").isFalse();
+    server.runSql("SELECT fencecache.confirm_primary()");
     TestOrigin.waitUntil(backup::canProbe);
     assertThat(backup.readText("product:2")).contains("20");
   }
