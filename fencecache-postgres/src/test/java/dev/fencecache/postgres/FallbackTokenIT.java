@@ -58,6 +58,24 @@ class FallbackTokenIT extends ListingFixture {
   }
 
   @Test
+  void coversChangeOfListingWithoutScanningItsQueue() throws Exception {
+    installViews(LISTING_VIEW);
+    TestOrigin origin = startPrimaryOrigin();
+    awaitListings(origin);
+    closeResource(origin);
+    runSql(ROUND);
+    runSql("UPDATE offer SET price = price + 1");
+    Connection reader = beginTransaction("SELECT 1");
+
+    assertThat(parseCoveringPosition(exportToken(reader)))
+        .isGreaterThan(queryLong(connection, HEAD_POSITION));
+    assertThat(
+            queryLong(reader, "pg_stat_get_xact_numscans('fencecache.listing_change'::regclass)"))
+        .as("sequential scans")
+        .isZero();
+  }
+
+  @Test
   void promotedServerRefusesTokenOfLostCommitAndAcceptsItsOwn() throws Exception {
     LocalServer standby = startStandby();
     runSql("UPDATE seller SET name = 'replicated'");

@@ -127,7 +127,8 @@ END $$;
 -- Returns a token that reveals the loss of a commit that read_values has returned, or NULL if no history has begun in
 -- this database. It follows require_token_position, and then covers that token too.
 CREATE OR REPLACE FUNCTION fencecache.export_token() RETURNS text
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_sort = off SET jit = off AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+SET enable_seqscan = off SET enable_sort = off SET jit = off AS $$
 DECLARE
   -- More than append_batch adds to the position.
   max_batch_length CONSTANT integer := fencecache.get_max_page_count() + fencecache.get_max_prefix_count();
@@ -142,7 +143,10 @@ BEGIN
            -- Before a promoted server's first round, the promotion that preceded the read would count as its loss.
            WHEN start_stamp = fencecache.get_timeline_stamp()
             AND (EXISTS (SELECT FROM fencecache.list_writes(head.snapshot, pg_current_snapshot(), page_size => 1))
-                 OR EXISTS (TABLE fencecache.bulk_write) OR EXISTS (TABLE fencecache.listing_change))
+                 OR EXISTS (TABLE fencecache.bulk_write)
+                 OR EXISTS (SELECT FROM fencecache.listing l
+                             WHERE EXISTS (SELECT FROM fencecache.list_listing_changes(l.key_prefix, head.snapshot) OFFSET 0)
+                                OR EXISTS (SELECT FROM fencecache.list_listing_requests(l.key_prefix) OFFSET 0)))
            THEN int8send(head.position + CASE WHEN is_round_running THEN max_batch_length ELSE 1 END) || int4send(0)
            ELSE '' END
     INTO bytes
