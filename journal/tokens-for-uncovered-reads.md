@@ -30,6 +30,8 @@ A round that is running during the read usually commits after the read's commits
 
 ## What stays open
 
+The fallback can read an unflushed commit, whose loss in a crash counts as a restart. It cannot force a flush, because its transaction rolls back. Waiting for the WAL writer would add up to three times `wal_writer_delay` to a read, and nothing bounds the wait for records of open transactions.
+
 A streamed body can show a commit that follows the headers, and no cookie can bound its position. The only sound rule is the fourth option above. The same holds for an edit that no probe has followed. [The manual](../docs/user-sessions.md#lost-commits) lists all conditions.
 
 `export_token` sees the outbox, bulk writes and the listings' queue. It does not see a migration or `TRUNCATE` that no round has recorded.

@@ -61,7 +61,10 @@ def lose_commit_during_outage(directory: Path, database: Database, cluster: Clus
 
 
 def test_fallback_reports_lost_commit(user_with_lost_commit: Browser) -> None:
-    assert fetch_json(user_with_lost_commit, "/count")[0] == 503
+    status, body = fetch_json(user_with_lost_commit, "/count")
+
+    assert (status, body["exception"].rpartition(".")[2]) == (503, "HistoryChangedException")
+    assert user_with_lost_commit.fetch_number("/count") == 0
 
 
 def test_cache_reports_commit_that_was_lost_during_fallback(
@@ -71,10 +74,10 @@ def test_cache_reports_commit_that_was_lost_during_fallback(
         status, body = fetch_json(user_with_lost_commit, "/count")
         return "" if status == 200 else body["exception"]
 
-    fetch_exception_name()
-    cluster.run_command("up")
-
     with exhaust_fallback(database):
+        assert fetch_exception_name().endswith("OverloadedException")
+        cluster.run_command("up")
+
         wait_until(lambda: fetch_exception_name().endswith("HistoryChangedException"), "the report of the loss")
         assert wait_until(lambda: [user_with_lost_commit.fetch_number("/count")], "the cache answers") == [0]
 

@@ -46,14 +46,18 @@ class Failover:
         (standby.directory / "standby.signal").touch()
         self.standbys.append(standby)
 
-    def promote_standby(self) -> None:
-        self.cluster.run_command("down")
+    def start_copy(self) -> None:
         self.primary.stop_server()
         # The fixture `database` stops whichever server has its directory.
         self.primary.directory = self.standbys[-1].directory
         self.primary.start_server()
+
+    def promote_standby(self, restarts_cluster: bool = True) -> None:
+        self.cluster.run_command("down")
+        self.start_copy()
         self.primary.run_program("pg_ctl", "promote")
-        self.cluster.run_command("up")
+        if restarts_cluster:
+            self.cluster.run_command("up")
 
 
 @pytest.fixture(name="failover")
@@ -106,6 +110,52 @@ def test_user_who_saw_lost_commit_gets_error_and_continues(framework: str, shop:
     assert [case for case, user in users if user.send_request(shop.port_b, case.later_path).status != 503] == []
     for case, user in users:
         wait_until(lambda: user.send_request(shop.port_b, case.later_path).text == "0", f"{case=} continues")
+
+
+@pytest.mark.parametrize("framework", ["django", "spring"])
+def test_fallback_reports_possible_loss_once_while_cluster_is_down(shop: Shop, failover: Failover) -> None:
+    path = "/plain/read-with-fallback"
+    user = Browser()
+    shop.cluster.run_command("down")
+    EDIT(shop, user)
+    assert shop.send_to_a(user, path).text == "1"
+    failover.copy_primary()
+    failover.promote_standby(restarts_cluster=False)
+    # The server must first replace its connections to the previous primary.
+    assert shop.send_to_a(Browser(), path, "POST").text == "1"
+
+    assert user.send_request(shop.port_a, path).status == 503
+    assert user.send_request(shop.port_a, path).text == "1"
+
+
+@pytest.mark.parametrize("framework", ["django"])
+def test_token_covers_exactly_the_edit_that_its_transaction_has_read(shop: Shop, failover: Failover) -> None:
+    path = "/plain/edit-and-read-in-transaction"
+    replicated_user, lost_user = Browser(), Browser()
+    assert shop.send_to_a(replicated_user, path, "POST").text == "1"
+    failover.copy_primary()
+    assert shop.send_to_a(lost_user, path, "POST").text == "2"
+    failover.promote_standby()
+    wait_until(lambda: Browser().send_request(shop.port_b, "/plain/read", "POST").text == "1", "B recovers")
+
+    assert replicated_user.send_request(shop.port_b, "/plain/read").text == "1"
+    assert lost_user.send_request(shop.port_b, "/plain/read").status == 503
+
+
+@expect_failure("the fallback forces no flush, and a crash that loses the end of the WAL counts as a restart")
+def test_token_of_fallback_reports_unflushed_commit_that_crash_loses(
+    failover: Failover, database: Database, cluster: Cluster
+) -> None:
+    cluster.run_command("down")
+    # Without a promotion, the copy is what a crash leaves if the next commit has synchronous_commit = off.
+    failover.copy_primary()
+    (failover.standbys[-1].directory / "standby.signal").unlink()
+    database.run_sql("SELECT increment_count()")
+    token = str(database.run_sql("SELECT fencecache.export_token()")[0][0])
+    failover.start_copy()
+    cluster.run_command("up")
+
+    assert is_reported_lost(cluster, "TOKEN", token)
 
 
 def test_token_of_fallback_reports_only_possible_loss(failover: Failover, database: Database, cluster: Cluster) -> None:

@@ -25,9 +25,9 @@ def read_with_fallback() -> int:
     return int(read_json(["product:1"], ["product"])[0]["edit_count"])
 
 
-def read_in_transaction() -> int:
+def read_in_transaction(sql: str = "UPDATE product SET edit_count = 0 WHERE false") -> int:
     with transaction.atomic():
-        commit_edit("UPDATE product SET edit_count = 0 WHERE false")
+        commit_edit(sql)
         return read_with_fallback()
 
 
@@ -54,6 +54,7 @@ ACTIONS: dict[str, Callable[[], object]] = {
     "read": read_count,
     "read-with-fallback": read_with_fallback,
     "read-in-transaction": read_in_transaction,
+    "edit-and-read-in-transaction": lambda: read_in_transaction("UPDATE product SET edit_count = edit_count + 1"),
     "read-or-placeholder": read_or_get_placeholder,
     "edit": commit_edit,
     "edit-undetected": lambda: commit_edit("SELECT increment_count()"),

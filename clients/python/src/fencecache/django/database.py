@@ -39,7 +39,7 @@ SEES_CURRENT_ROWS_OR_HAS_WRITTEN = """
 def read_fallback(keys: list[str], token: str | None) -> Answer:
     """Reads committed values on another connection than the application's, within MAX_FALLBACK_READS.
 
-    It fails if the database has lost commits that `token` covers.
+    It raises HistoryChangedError if the database may have lost commits that `token` covers.
     """
     configured = get_settings()
     started_at_s = time.monotonic()
@@ -63,8 +63,6 @@ def read_in_transaction(keys: list[str], token: str | None) -> Answer:
         try:
             answer = query_values(cursor, keys, max_reader_count=None, token=token)
         except Error as error:
-            if get_sql_state(error) == LOST_COMMITS_STATE:
-                raise HistoryChangedError(str(error)) from error
             raise translate_error("a transaction that has written reads views from the database", error) from error
         transaction.set_rollback(True, alias)
     check_age(started_at_s)
@@ -93,6 +91,8 @@ def get_sql_state(error: BaseException) -> str | None:
 
 
 def translate_error(context: str, error: Exception) -> Exception:
+    if get_sql_state(error) == LOST_COMMITS_STATE:
+        return HistoryChangedError(str(error))
     error_type = RejectedError if get_sql_state(error) in REJECTION_STATES else UnavailableError
     return error_type(f"{context}, which failed: {error}")
 

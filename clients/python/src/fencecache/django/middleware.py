@@ -1,6 +1,7 @@
 """Gives each request the scope of its user's session."""
 
 import logging
+import time
 from collections.abc import AsyncIterator, Callable, Iterator
 from math import ceil
 from typing import Any
@@ -38,6 +39,8 @@ class OwnEditsMiddleware:
         scope.on_history_change = cookies.record_history_change
         with scope.activate():
             response = self.get_response(request)
+        # Only a token that covers the user's edit can reveal its loss after the body has shown it.
+        needs_probe = scope.has_read_own_transaction and time.monotonic() >= scope.falls_back_until_s
         if response.streaming and getattr(response, "file_to_stream", None) is None:
             if cookies.has_failed_token() and not scope.has_written:
                 # If the first chunk failed again, a WSGI server would drop the cookies that discard the token.
@@ -47,12 +50,12 @@ class OwnEditsMiddleware:
                 # No cookie can follow the headers, so these must assume that the body reads.
                 if request.method != "HEAD" and response.status_code not in STATUS_CODES_WITHOUT_BODY:
                     scope.has_uncovered_read = True
-                    # Only a token that covers the user's edit can reveal its loss after the body has shown it.
-                    if get_settings().url and (scope.has_written or cookies.has_unobserved_write):
-                        scope.get_session().try_observe_commits()
+                    needs_probe |= scope.has_written or cookies.has_unobserved_write
                 chunks = response.streaming_content
                 response.streaming_content = (
                     bind_async_chunks(scope, chunks) if response.is_async else bind_sync_chunks(scope, chunks))
+        if needs_probe and get_settings().url:
+            scope.get_session().try_observe_commits()
         cookies.write_cookies(response, scope)
         if thread_state.is_serving_request:
             thread_state.request_scope = scope

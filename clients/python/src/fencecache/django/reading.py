@@ -22,6 +22,7 @@ def read_json(keys: list[str], table_names: list[str]) -> list[Any]:
 def read_values(keys: list[str], table_names: list[str]) -> Values:
     scope = get_current_scope()
     if scope is not None and scope.has_uncommitted_write() and needs_transaction_read(table_names):
+        scope.has_read_own_transaction = True
         return read_database(read_in_transaction, keys, scope)
     if scope is None or time.monotonic() >= scope.falls_back_until_s:
         try:

@@ -98,6 +98,8 @@ class Scope:
         self.falls_back_until_s = 0.0
         # Whether the user has seen an answer that the session's token may not cover.
         self.has_uncovered_read = False
+        # Whether a read has included uncommitted writes, which only a probe after their commit can cover.
+        self.has_read_own_transaction = False
         # The scopes that were active when `open_scope` created this one. Any of them can have started it.
         self.possible_parents: list[Scope] = []
         self.session: RequestSession | None = None

@@ -3,6 +3,7 @@ package dev.fencecache.spring;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.FreshnessUnprovenException;
+import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.client.exception.RequestRejectedException;
 import dev.fencecache.client.exception.UnavailableException;
@@ -46,6 +47,7 @@ final class DatabaseFallback {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final String INVALID_KEY_STATE = "22023";
   private static final String READER_LIMIT_STATE = "53400";
+  private static final String LOST_COMMITS_STATE = "55H01";
 
   /** {@code token} covers the values and the session's token. It is null without a history. */
   private record Answer(List<byte @Nullable []> values, @Nullable String token) {}
@@ -92,7 +94,13 @@ final class DatabaseFallback {
     if (!readPermits.tryAcquire()) {
       throw createOverload();
     }
-    Answer answer = awaitValues(keys, session.findToken());
+    Answer answer;
+    try {
+      answer = awaitValues(keys, session.findToken());
+    } catch (HistoryChangedException e) {
+      session.discardToken();
+      throw e;
+    }
     hasLoggedFailure.set(false);
     session.recordDatabaseRead(answer.token());
     return answer.values();
@@ -182,6 +190,8 @@ final class DatabaseFallback {
   private FenceCacheException translateFailure(SQLException failure) {
     if (READER_LIMIT_STATE.equals(failure.getSQLState())) {
       return createOverload();
+    } else if (LOST_COMMITS_STATE.equals(failure.getSQLState())) {
+      return new HistoryChangedException(String.valueOf(failure.getMessage()));
     } else if (INVALID_KEY_STATE.equals(failure.getSQLState())) {
       return new RequestRejectedException(
           ErrorCode.INVALID_REQUEST, String.valueOf(failure.getMessage()));

@@ -25,7 +25,6 @@ final class UserSession {
   static final Duration RECENT_COMMIT_AGE = Duration.ofSeconds(6);
 
   private final Supplier<FenceCacheClient> client;
-  private final @Nullable String token;
   private final Map<FenceCacheClient, Session> secondarySessions = new ConcurrentHashMap<>();
 
   // Whether the user has commits that the token may not cover. Guarded by this.
@@ -33,6 +32,7 @@ final class UserSession {
   private volatile boolean hasRecordedCommits;
   private volatile boolean hasReadDatabase;
   private volatile boolean isWriting;
+  private volatile @Nullable String token;
   private volatile @Nullable Session session;
 
   // From a read of the database. It replaces the session's token until the session has probed.
@@ -77,6 +77,14 @@ final class UserSession {
     hasReadDatabase = true;
     requireProbe();
     databaseToken = newToken;
+  }
+
+  /** Lets the user continue after the database has refused the result of {@link #findToken}. */
+  synchronized void discardToken() {
+    historyChangeListener.run();
+    token = null;
+    session = null;
+    recordDatabaseRead(/* newToken= */ null);
   }
 
   /** Assumes that this request can commit at any time, without a call of {@link #recordCommit}. */
