@@ -64,7 +64,12 @@ class FallbackTokenIT extends ListingFixture {
     awaitListings(origin);
     closeResource(origin);
     runSql(ROUND);
-    runSql("UPDATE offer SET price = price + 1");
+    // An update of a table can also write to the outbox, which export_token checks first.
+    runSql(
+        """
+        INSERT INTO fencecache.listing_change (transaction_id, source_index, key_prefix, key)
+        VALUES (pg_current_xact_id(), 0, 'listing:', '1')
+        """);
     Connection reader = beginTransaction("SELECT 1");
 
     assertThat(parseCoveringPosition(exportToken(reader)))
