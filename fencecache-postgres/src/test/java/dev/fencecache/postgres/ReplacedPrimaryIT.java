@@ -9,6 +9,7 @@ import dev.fencecache.postgres.failover.FailoverMode;
 import dev.fencecache.postgres.failover.PrimaryLocator;
 import dev.fencecache.postgres.failover.PrimaryStatus;
 import dev.fencecache.postgres.failover.Problem;
+import dev.fencecache.postgres.failover.Term;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.local.LocalServer;
 import java.io.IOException;
@@ -20,6 +21,8 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An origin refuses a server that shows, or has shown, that it is no longer the primary. */
 class ReplacedPrimaryIT extends PostgresFixture {
@@ -123,6 +126,40 @@ class ReplacedPrimaryIT extends PostgresFixture {
 
     PrimaryStatus status = fetchStatus(server);
     assertThat(status.term().number()).isGreaterThan(status.storedSuccessor().termNumber());
+  }
+
+  @Test
+  void ordersPromotedCopyAfterSourceWhoseClockWasAhead() throws IOException {
+    server.runSql("UPDATE fencecache.history SET term_base = term_base + 3600e6");
+    Term source = fetchStatus(server).term();
+    LocalServer standby = startStandby();
+
+    standby.runSql("SELECT pg_promote()", CONFIRM_SQL);
+
+    Term promoted = fetchStatus(standby).term();
+    assertThat(promoted.number()).isGreaterThan(promoted.knownNumber());
+    assertThat(promoted.knownNumber()).isEqualTo(source.number() + 1);
+    assertThat(promoted.startMicros()).isBetween(source.startMicros() + 1, source.number());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startsNoTermAtFirstRoundAfterRestartOfPromotedServer(boolean isCrash) throws IOException {
+    LocalServer standby = startStandby();
+    // A crash recovery replays this commit.
+    standby.runSql("SELECT pg_promote()", "CREATE TABLE replayed ()");
+    Term promoted = fetchStatus(standby).term();
+    if (isCrash) {
+      standby.crash();
+    } else {
+      standby.stop();
+    }
+    standby.start();
+
+    standby.runSql("SELECT fencecache.accept_timeline()");
+
+    assertThat(fetchStatus(standby).term()).isEqualTo(promoted);
+    assertThat(promoted.number()).isGreaterThan(fetchStatus(server).term().number());
   }
 
   private static PrimaryStatus fetchStatus(LocalServer primary) {

@@ -4,6 +4,7 @@ import dev.fencecache.postgres.failover.Observation.Reply;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,10 +16,13 @@ import org.jspecify.annotations.Nullable;
  * What one origin has observed of the listed instances since it started. It does no I/O. Confined
  * to the event loop.
  *
- * <p>A server is replaced exactly if a higher {@link Term} was observed or is stored in it. The
- * order of the observations does not matter.
+ * <p>A server is replaced if a successor is stored in it, or if an observed {@link Term} is known
+ * to follow its own. A term that only the clocks order after its own replaces it once that term has
+ * been observed on the sole writable server.
  */
 public final class Observations {
+  private record NodeTerm(String nodeId, Term term) {}
+
   /** Those of the file, without the replicas that a later member list has lacked. */
   private List<Instance> instances;
 
@@ -29,8 +33,10 @@ public final class Observations {
   private final Map<String, Reply> lastReplies = new HashMap<>();
   private final Map<String, SenderAttribution> attributionsByNodeId = new HashMap<>();
 
-  /** By database identity, the highest term number that each node's servers have had. */
-  private final Map<String, Map<String, Long>> termNumbersByIdentity = new HashMap<>();
+  private final Set<NodeTerm> observedTerms = new LinkedHashSet<>();
+
+  /** Those of {@link #observedTerms} that were not replaced while no other server was writable. */
+  private final Set<NodeTerm> soleTerms = new HashSet<>();
 
   /** The last reply of each node that had a term. */
   private final Map<String, PrimaryStatus> lastPrimaries = new HashMap<>();
@@ -87,12 +93,13 @@ public final class Observations {
     }
     lastObservations.put(instance.nodeId(), observation);
     if (observation instanceof Reply reply) {
-      if (instance.isPromotable() && !reply.status().isStandby() && !reply.needsConfirmation()) {
+      if (isWritable(instance)) {
         recordWritableServer(instance.nodeId(), reply);
       }
       lastReplies.put(instance.nodeId(), reply);
       getAttribution(instance).onSenders(reply);
     }
+    recordSoleTerm();
     ServerStatus status = findStatus(instance.nodeId());
     for (Instance upstream : instances) {
       ServerStatus upstreamStatus = findLastStatus(upstream.nodeId());
@@ -150,19 +157,20 @@ public final class Observations {
 
   /** Returns the server that has replaced {@code primary}, even if that is now silent. */
   @Nullable Successor findSuccessor(PrimaryStatus primary) {
-    Term term = primary.term();
-    if (term == null) {
+    if (primary.term() == null) {
       return null;
     }
+    Term term = getLatestTerm(primary.startTime(), primary.term());
     Successor latest =
         isRemoved(primary.storedSuccessor()) ? Successor.NONE : primary.storedSuccessor();
-    for (var entry :
-        termNumbersByIdentity.getOrDefault(term.databaseIdentity(), Map.of()).entrySet()) {
-      if (entry.getValue() > latest.termNumber()) {
-        latest = new Successor(entry.getKey(), entry.getValue());
+    for (NodeTerm observed : observedTerms) {
+      // After a clock error, a later term can have a lower number.
+      long number = Math.max(observed.term.number(), term.number() + 1);
+      if (number > latest.termNumber() && replacesTerm(observed, term)) {
+        latest = new Successor(observed.nodeId, number);
       }
     }
-    return latest.termNumber() > getLatestTermNumber(primary.startTime(), term) ? latest : null;
+    return latest.termNumber() > term.number() ? latest : null;
   }
 
   /** Returns the successor to store in {@code primary}, or null if the stored one is right. */
@@ -177,9 +185,7 @@ public final class Observations {
 
   void recordTerm(String nodeId, @Nullable Term term) {
     if (term != null) {
-      termNumbersByIdentity
-          .computeIfAbsent(term.databaseIdentity(), _ -> new HashMap<>())
-          .merge(nodeId, term.number(), Math::max);
+      observedTerms.add(new NodeTerm(nodeId, term));
     }
   }
 
@@ -206,10 +212,11 @@ public final class Observations {
     attributionsByNodeId.remove(nodeId);
     attributionsByNodeId.values().forEach(each -> each.forgetStandby(nodeId, receiver));
     lastPrimaries.remove(nodeId);
-    for (Map<String, Long> termNumbers : termNumbersByIdentity.values()) {
-      Long termNumber = termNumbers.remove(nodeId);
-      if (termNumber != null) {
-        removedSuccessors.add(new Successor(nodeId, termNumber));
+    for (NodeTerm observed : List.copyOf(observedTerms)) {
+      if (observed.nodeId.equals(nodeId)) {
+        observedTerms.remove(observed);
+        soleTerms.remove(observed);
+        removedSuccessors.add(new Successor(nodeId, observed.term.number()));
       }
     }
   }
@@ -219,17 +226,22 @@ public final class Observations {
   }
 
   /** A poll can show a running server's confirmation before its next round does. */
-  private long getLatestTermNumber(String startTime, Term term) {
-    long number = term.number();
+  private Term getLatestTerm(String startTime, Term term) {
+    Term latest = term;
     for (PrimaryStatus polled : lastPrimaries.values()) {
       Term polledTerm = polled.term();
       if (polledTerm != null
           && polled.startTime().equals(startTime)
-          && polledTerm.databaseIdentity().equals(term.databaseIdentity())) {
-        number = Math.max(number, polledTerm.number());
+          && polledTerm.isKnownToFollow(latest)) {
+        latest = polledTerm;
       }
     }
-    return number;
+    return latest;
+  }
+
+  private boolean replacesTerm(NodeTerm observed, Term term) {
+    return observed.term.isKnownToFollow(term)
+        || (observed.term.isLaterByClock(term) && soleTerms.contains(observed));
   }
 
   /** If a later member list has reused the id, only the term identifies the removed server. */
@@ -245,16 +257,52 @@ public final class Observations {
       recordTerm(nodeId, reply.primary().term());
       return;
     }
-    // Without a readable schema, only a new timeline shows that it follows the known primaries.
-    PrimaryStatus previous = lastPrimaries.get(nodeId);
-    if (previous != null && previous.timeline() == reply.status().timeline()) {
+    // Without a readable schema, only an observed promotion shows that it follows the known
+    // primaries. A higher timeline alone can be that of a reverted failover.
+    ServerStatus previous = findLastStatus(nodeId);
+    if (previous == null || !previous.isStandby()) {
       return;
     }
     for (PrimaryStatus primary : lastPrimaries.values()) {
       Term term = primary.term();
       if (term != null && reply.status().hasLaterTimeline(primary)) {
-        recordTerm(nodeId, new Term(term.databaseIdentity(), term.number() + 1));
+        recordTerm(
+            nodeId,
+            new Term(
+                term.databaseIdentity(), term.number() + 1, term.number(), term.startMicros()));
       }
     }
+  }
+
+  private void recordSoleTerm() {
+    List<Instance> candidates =
+        instances.stream()
+            .filter(Instance::isPromotable)
+            .filter(listed -> findObservation(listed.nodeId()) == null || isWritable(listed))
+            .toList();
+    for (Instance candidate : candidates) {
+      PrimaryStatus primary =
+          findObservation(candidate.nodeId()) instanceof Reply reply ? reply.primary() : null;
+      Term term = primary == null ? null : primary.term();
+      if (primary != null
+          && term != null
+          && candidates.stream().allMatch(other -> hasStartTime(other, primary.startTime()))
+          && findSuccessor(primary) == null) {
+        soleTerms.add(new NodeTerm(candidate.nodeId(), term));
+      }
+    }
+  }
+
+  /** A writer endpoint and a replica's URL can lead to one server. */
+  private boolean hasStartTime(Instance instance, String startTime) {
+    ServerStatus status = findStatus(instance.nodeId());
+    return status != null && status.startTime().equals(startTime);
+  }
+
+  private boolean isWritable(Instance instance) {
+    return instance.isPromotable()
+        && findObservation(instance.nodeId()) instanceof Reply reply
+        && !reply.status().isStandby()
+        && !reply.needsConfirmation();
   }
 }

@@ -40,7 +40,7 @@ public record PrimaryStatus(
              %s AS system_identifier, left(pg_walfile_name(lsn), 8) AS timeline,
              CASE WHEN confirmed_server_started_at = pg_postmaster_start_time()
                   THEN extract(epoch FROM confirmed_at)::text ELSE '' END AS confirmation_time,
-             %s AS database_identity, term_base, successor_term, successor_id,
+             %s AS database_identity, term_base, known_term, term_start_micros, successor_term, successor_id,
              failover_mode, current_setting('synchronous_standby_names') <> '' AS has_synchronous_standbys,
              pg_wal_lsn_diff(lsn, '0/0') AS lsn,
              CASE WHEN current_setting('synchronous_standby_names') = ''
@@ -65,7 +65,7 @@ public record PrimaryStatus(
           """
           (SELECT NULL::timestamptz AS confirmed_server_started_at, NULL::timestamptz AS confirmed_at,
                   NULL::text AS failover_mode, 0::bigint AS term_base, 0::bigint AS successor_term,
-                  ''::text AS successor_id) history""");
+                  0::bigint AS known_term, 0::bigint AS term_start_micros, ''::text AS successor_id) history""");
 
   /** Returns the status of a writable server, without a confirmation, a term and a mode. */
   public static PrimaryStatus fetchWithoutSchema(Connection connection) throws SQLException {
@@ -82,7 +82,11 @@ public record PrimaryStatus(
         row.getString("confirmation_time"),
         databaseIdentity == null
             ? null
-            : new Term(databaseIdentity, row.getLong("term_base") + timeline),
+            : new Term(
+                databaseIdentity,
+                row.getLong("term_base") + timeline,
+                row.getLong("known_term"),
+                row.getLong("term_start_micros")),
         new Successor(row.getString("successor_id"), row.getLong("successor_term")),
         FailoverMode.decodeMode(row.findString("failover_mode")),
         row.isTrue("has_synchronous_standbys"),

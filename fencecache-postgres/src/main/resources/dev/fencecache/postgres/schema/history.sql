@@ -49,21 +49,33 @@ BEGIN
 END $$;
 
 -- Raises this server's term above those of the servers that it was copied from, and above successor_term.
--- The clock orders it after the terms that this server does not know.
+-- The minimum increase exceeds a difference of timelines, and the clock separates the numbers of unrelated
+-- terms, so that known_term does not cover those.
 CREATE OR REPLACE FUNCTION fencecache.start_term() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  min_increase CONSTANT bigint := 1000;
+  clock_micros CONSTANT bigint := fencecache.get_clock_version();
 BEGIN
-  UPDATE fencecache.history SET term_base = greatest(term_base + 1, successor_term, fencecache.get_clock_version())
+  UPDATE fencecache.history
+     SET known_term = greatest(term_base + fencecache.get_timeline_stamp() % (1::bigint << 32), successor_term),
+         term_base = greatest(term_base + min_increase, successor_term, clock_micros),
+         term_start_micros = clock_micros
    WHERE id IS NOT NULL;
 END $$;
 
--- Makes this timeline the one from which a later promotion differs.
+-- Makes this timeline the one from which a later promotion differs. A server that has restarted since its
+-- promotion starts no term, because another one can have replaced it meanwhile. Its timeline still orders it
+-- after its source, and before its copies.
 CREATE OR REPLACE FUNCTION fencecache.accept_timeline() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   stamp CONSTANT bigint := fencecache.get_timeline_stamp();
+  is_same_database CONSTANT boolean := (SELECT confirmed_stamp >> 32 = stamp >> 32 FROM fencecache.history);
 BEGIN
   PERFORM setval('fencecache.confirmed_timeline', stamp);
   UPDATE fencecache.history SET confirmed_stamp = stamp WHERE confirmed_stamp IS DISTINCT FROM stamp;
-  IF FOUND THEN
+  -- Only a standby or an archive recovery sets these two values, and a restart clears them.
+  IF FOUND AND (is_same_database IS NOT TRUE
+                OR pg_last_wal_receive_lsn() IS NOT NULL OR pg_last_xact_replay_timestamp() IS NOT NULL) THEN
     PERFORM fencecache.start_term();
   END IF;
 END $$;
@@ -73,10 +85,13 @@ END $$;
 CREATE OR REPLACE FUNCTION fencecache.confirm_primary() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM set_config('synchronous_commit', 'local', true), fencecache.accept_timeline(), fencecache.start_term();
+  PERFORM set_config('synchronous_commit', 'local', true);
+  -- With confirmed_stamp set, accept_timeline starts no second term.
   UPDATE fencecache.history
-     SET confirmed_at = clock_timestamp(), confirmed_server_started_at = pg_postmaster_start_time(), refused_stamp = NULL
+     SET confirmed_at = clock_timestamp(), confirmed_server_started_at = pg_postmaster_start_time(), refused_stamp = NULL,
+         confirmed_stamp = fencecache.get_timeline_stamp()
    WHERE id IS NOT NULL;
+  PERFORM fencecache.accept_timeline(), fencecache.start_term();
 END $$;
 
 -- A server that accepts writes under the previous mode keeps accepting them.

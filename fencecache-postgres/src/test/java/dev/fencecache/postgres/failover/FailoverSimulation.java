@@ -337,7 +337,7 @@ final class FailoverSimulation {
         1,
         server.timeline,
         server.confirmationTime,
-        new Term("shop", server.termNumber),
+        new Term("shop", server.termNumber, server.termNumber - 1, server.termNumber),
         Successor.NONE,
         mode,
         hasSynchronousStandbys,

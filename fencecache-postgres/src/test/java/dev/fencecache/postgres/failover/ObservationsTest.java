@@ -84,14 +84,24 @@ class ObservationsTest {
   }
 
   @Test
-  void countsUnreadableServerAsSuccessorOnlyOnNewTimeline() {
+  void countsUnreadableServerAsSuccessorOnlyAtItsPromotion() {
     PrimaryStatus original = observePrimary(first, 1, 10);
+    observeStatus(second, /* isStandby= */ true, 1, null);
     observeServer(second, 2, null);
     assertThat(findSuccessorId(original)).isEqualTo("node-1");
 
     observePrimary(second, 2, 20);
     PrimaryStatus confirmed = observePrimary(first, 1, 30);
     observeServer(second, 2, null);
+    assertThat(findSuccessorId(confirmed)).isNull();
+  }
+
+  @Test
+  void ignoresTimelineOfUnreadableServerThatWasNeverStandby() {
+    PrimaryStatus confirmed = observePrimary(first, 1, 30);
+
+    observeServer(second, 2, null);
+
     assertThat(findSuccessorId(confirmed)).isNull();
   }
 
@@ -133,7 +143,7 @@ class ObservationsTest {
         1,
         timeline,
         "",
-        new Term("shop", termNumber),
+        new Term("shop", termNumber, termNumber - 1, termNumber),
         successor,
         FailoverMode.FENCED,
         true,
@@ -143,12 +153,17 @@ class ObservationsTest {
   }
 
   private void observeServer(Instance instance, long timeline, @Nullable PrimaryStatus primary) {
+    observeStatus(instance, /* isStandby= */ false, timeline, primary);
+  }
+
+  private void observeStatus(
+      Instance instance, boolean isStandby, long timeline, @Nullable PrimaryStatus primary) {
     var streams = new WalStreams(true, Set.of(), null, new WalStreams.Address("", 5432), null);
     observations.addObservation(
         instance,
         new Observation.Reply(
             ClockReading.of(new ManualClock()),
-            new ServerStatus(false, timeline, "1", 1, true, streams),
+            new ServerStatus(isStandby, timeline, "1", 1, true, streams),
             primary,
             false));
   }
