@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatException;
 
+import jakarta.persistence.Column;
 import java.io.IOException;
 import java.lang.annotation.Annotation;
 import java.lang.annotation.Retention;
@@ -12,6 +13,7 @@ import java.lang.reflect.Modifier;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.springframework.context.support.GenericApplicationContext;
@@ -59,6 +61,25 @@ class ClassMappingTest {
         .as(type.getSimpleName())
         .isThrownBy(() -> decodeRow(type))
         .withMessageContaining(type.getAnnotation(ExpectedError.class).value());
+  }
+
+  /** An expected failure: {@code mPrice} should be 1900, or the class should be refused. */
+  @Test
+  void ignoresColumnOfFieldWhoseSetterHasAnotherName() throws IOException {
+    assertThat(formatFields(decodeRow(PrefixedField.class))).isEqualTo("{mPrice=2500}");
+  }
+
+  static final class PrefixedField {
+    @Column(name = "sale_price")
+    private long mPrice;
+
+    public long getPrice() {
+      return mPrice;
+    }
+
+    public void setPrice(long price) {
+      mPrice = price;
+    }
   }
 
   private static Stream<Class<?>> listFixtures(Class<? extends Annotation> annotationType) {
