@@ -212,6 +212,48 @@ class UniqueKeyIT extends ListingFixture {
   }
 
   @Test
+  void expiresPermitIfNewPartitionTakesRowsOfDefaultPartition() throws SQLException {
+    runSql(PARTITION_SQL.replace("FOR VALUES IN (42)", "DEFAULT") + NAME_INDEX);
+    installAndStart(LIST_VIEW);
+    origin.probe();
+    Permit permit = drawPermit();
+    runSql("DELETE FROM tag");
+
+    runSql("CREATE TABLE tag_new PARTITION OF tag FOR VALUES IN (42)");
+
+    assertThat(insertTag(permit, "1")).isEqualTo("EXPIRED");
+    assertThat(insertTag(drawPermit(), "1")).isEqualTo("OK");
+  }
+
+  @Test
+  void expiresPermitWhenIndexBecomesValid() throws SQLException {
+    String validitySql =
+        "UPDATE pg_index SET indisvalid = %s WHERE indexrelid = 'tag_name'::regclass";
+    runSql(NAME_INDEX + ";" + validitySql.formatted(false));
+    installAndStart(LIST_VIEW);
+    Permit permit = drawPermit();
+
+    runSql(validitySql.formatted(true));
+
+    assertThat(insertTag(permit, "4")).isEqualTo("EXPIRED");
+  }
+
+  @Test
+  void releasesKeyWhoseNewValueHasSameHash() throws SQLException {
+    runSql(
+        """
+        ALTER TABLE tag ADD weight numeric DEFAULT 5;
+        CREATE UNIQUE INDEX ON tag (name, weight) WHERE product_id > 0
+        """);
+    installAndStart(LIST_VIEW);
+    Permit permit = drawPermit();
+
+    runSql("UPDATE tag SET weight = -weight");
+
+    assertThat(insertTag(permit, "1")).isEqualTo("SUPERSEDED");
+  }
+
+  @Test
   void identifiesRowByIndexOnConstant() throws SQLException {
     runSql("DELETE FROM tag WHERE id > 1; CREATE UNIQUE INDEX ON tag ((true))");
     installAndStart("");

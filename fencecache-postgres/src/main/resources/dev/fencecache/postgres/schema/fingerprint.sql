@@ -92,16 +92,23 @@ BEGIN
 END $$;
 
 -- Changes with the values that the keys of unique.sql hash. It depends on no name and on no index's OID, so
--- REINDEX or an equal index keeps it. An expression has the types and collations of its columns.
+-- REINDEX or an equal index keeps it. An expression has the types and collations of its columns. A connection can miss
+-- an index until it is valid. A default partition's rows can return in a new sibling, whose seed differs.
 CREATE OR REPLACE FUNCTION fencecache.hash_unique_indexes(table_id oid) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN hash_array_extended(ARRAY(
-    SELECT DISTINCT concat_ws('/', key_numbers, indcollation, indnullsnotdistinct,
+    SELECT concat(definition, bool_or(indisvalid)) COLLATE "C" FROM (
+      SELECT indisvalid, concat_ws('/', key_numbers, indcollation, indnullsnotdistinct,
              regexp_replace(concat(indexprs, '/', indpred), ':(location|list_start|list_end) -?[0-9]+', '', 'g'),
              ARRAY(SELECT concat(atttypid, ':', attcollation) FROM pg_attribute
-                    WHERE attrelid = table_id AND attnum = ANY (key_numbers) ORDER BY attnum)) COLLATE "C"
-      FROM pg_index, LATERAL (SELECT (indkey::int2[])[:indnkeyatts - 1]) keys (key_numbers)
-     WHERE indrelid = table_id AND (indisunique OR indisexclusion) AND indisready ORDER BY 1), 0);
+                    WHERE attrelid = table_id AND attnum = ANY (key_numbers) ORDER BY attnum)) AS definition
+        FROM pg_index, LATERAL (SELECT (indkey::int2[])[:indnkeyatts - 1]) keys (key_numbers)
+       WHERE indrelid = table_id AND (indisunique OR indisexclusion) AND indisready) unique_index
+     GROUP BY definition
+    UNION ALL
+    SELECT inhrelid::text FROM pg_partitioned_table JOIN pg_inherits ON inhparent = partrelid
+     WHERE partdefid <> 0 AND partdefid IN (SELECT relid FROM pg_partition_ancestors(table_id))
+     ORDER BY 1), 0);
 END $$;
 
 -- Returns the facts of one table: its columns, and the storage, unique indexes and trigger of each partition. A

@@ -173,8 +173,8 @@ BEGIN
   RETURN NULL;
 END $$;
 
--- Like read_unique_indexes, for the table of null_row. Each index has a key_query for the hash of the row $1, and a
--- change_query that compares the rows $1 and $2. It has plain_names if its hash is that of those columns. An
+-- Like read_unique_indexes, for the table of null_row. Each index has a key_query for the hash of the row $1, a
+-- change_query that compares the rows $1 and $2, and an equality_query that compares their keys. It has plain_names if its hash is that of those columns. An
 -- expression or predicate that cannot be evaluated is left out, so that more rows share a hash, and
 -- is_complete is false.
 --
@@ -226,6 +226,9 @@ BEGIN
       'is_complete', item.is_trusted AND cardinality(expressions) = jsonb_array_length(item.parts),
       'plain_names', CASE WHEN is_plain THEN jsonb_path_query_array(item.parts, '$[*].name') END,
       'key_query', format('SELECT %s FROM (SELECT ($1).*) fencecache_row', key_hash),
+      'equality_query', format(
+        'SELECT record_image_eq((SELECT ROW(%1$s) FROM (SELECT ($1).*) fencecache_row),'
+        ' (SELECT ROW(%1$s) FROM (SELECT ($2).*) fencecache_row))', array_to_string(expressions, ', ')),
       'change_query', (
         SELECT CASE WHEN count(name) < count(*) THEN 'SELECT record_image_ne($1, $2)' ELSE format(
                  'SELECT record_image_ne(ROW(%s), ROW(%s))',
@@ -273,6 +276,7 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_s
 DECLARE
   item jsonb;
   has_changed boolean := true;
+  has_equal_keys boolean;
   old_hash bigint;
   new_hash bigint;
   keys text[];
@@ -291,8 +295,11 @@ BEGIN
       IF (has_claims OR old_hash IS NOT NULL) AND num_nulls(new_row) = 0 THEN
         EXECUTE item ->> 'key_query' INTO new_hash USING new_row;
       END IF;
-      -- The row keeps its entry in the index.
-      CONTINUE WHEN old_hash = new_hash AND item -> 'is_complete' = 'true';
+      -- The row may keep its entry in the index. Hashes do not prove that, since 5 and -5 share one.
+      IF old_hash = new_hash AND item -> 'is_complete' = 'true' THEN
+        EXECUTE item ->> 'equality_query' INTO has_equal_keys USING old_row, new_row;
+        CONTINUE WHEN has_equal_keys;
+      END IF;
       keys := keys || ARRAY[fencecache.format_unique_key(trigger_function, old_hash, is_claimed => false),
                             CASE WHEN has_claims THEN
                               fencecache.format_unique_key(trigger_function, new_hash, is_claimed => true) END];
