@@ -28,11 +28,18 @@ def test_cascade_of_delayed_delete_keeps_later_edit(database: Database, cluster:
     assert database.run_sql("SELECT id FROM category WHERE id = 2") == [(2,)]
 
 
-@pytest.mark.parametrize("constraint", [
-    pytest.param("UNIQUE", id="unique"),
-    pytest.param("", id="plain", marks=expect_failure("only a unique index relates rows with two primary keys")),
+@pytest.mark.parametrize("constraint, delete_sql", [
+    pytest.param("UNIQUE", "DELETE FROM label", id="unique"),
+    pytest.param("", "DELETE FROM label", id="plain",
+                 marks=expect_failure("only a unique index relates rows with two primary keys")),
+    pytest.param("UNIQUE", """
+        ALTER TABLE label DROP CONSTRAINT label_product_id_key; DELETE FROM label;
+        ALTER TABLE label ADD UNIQUE (product_id)""", id="recreated",
+                 marks=expect_failure("no round sees the table without its index", is_race=True)),
 ])
-def test_trigger_of_delayed_write_keeps_later_delete(database: Database, cluster: Cluster, constraint: str) -> None:
+def test_trigger_of_delayed_write_keeps_later_delete(
+    database: Database, cluster: Cluster, constraint: str, delete_sql: str
+) -> None:
     database.run_sql(f"""
         CREATE TABLE product (id int PRIMARY KEY, price int);
         CREATE TABLE label (id serial PRIMARY KEY, product_id int {constraint});
@@ -45,7 +52,7 @@ def test_trigger_of_delayed_write_keeps_later_delete(database: Database, cluster
     cluster.run_command("postgres", "install", "--url", database.url, "--table=label")
     database.serve_table("product", cluster)
     delayed_permit = draw_permit(cluster.connect_gateway())
-    database.run_sql("DELETE FROM label")
+    database.run_sql(delete_sql)
 
     def update_product(gateway: redis.Redis) -> None:
         try:

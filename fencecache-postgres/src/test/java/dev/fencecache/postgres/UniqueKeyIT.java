@@ -220,6 +220,7 @@ class UniqueKeyIT extends ListingFixture {
     runSql("DELETE FROM tag");
 
     runSql("CREATE TABLE tag_new PARTITION OF tag FOR VALUES IN (42)");
+    origin.probe();
 
     assertThat(insertTag(permit, "1")).isEqualTo("EXPIRED");
     assertThat(insertTag(drawPermit(), "1")).isEqualTo("OK");
