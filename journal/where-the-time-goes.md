@@ -403,3 +403,20 @@ One run each on a faster machine confirmed both. With a merge window of 1 ms ins
 - **Most written rows are read.** Even an ideal policy needs [47 database reads per 1,000 keys](refreshes.md#the-floor-is-47-and-not-35), and about 7 more for writers' own reads and absent keys. The 26 of 2121c4d only postponed misses.
 - **Packets.** About half of each event loop's time [follows read packets](steady-cpu.md), and only a longer delay would merge more.
 - **Starting JVMs.** [Nine compiler and memory options](zone-return.md) saved no CPU time. A returning client's compilers take half of its process's time.
+
+## What the fixes at the limits cost: f168e279
+
+Read windows, unique keys, terms and the loader of large batches, against 9858fe30. The command is that of [the runs on one machine](#one-machine-d5a8ac6f), three times each and alternately. The first run of 9858fe30 had a contended host. No run had a violation or a lost write.
+
+| | 9858fe30 | f168e279 |
+|---|---|---|
+| Reads on time in `sale`, % | 96.9, 99.956, 99.963 | 99.914, 99.969, 99.973 |
+| In `zone_return`, the worst phase of the quiet runs | 98.5, 98.4, 97.8 | 98.0, 98.2, 98.8 |
+| Failed reads of 60 million, all in `zone_return` | 0, 485, 5,415 | 4,913, 275, 0 |
+| Cores in `sale` | 21.9, 19.9, 20.6 | 21.1, 20.4, 21.4 |
+| Of those, cache nodes | 3.51, 3.55, 3.68 | **3.84**, 3.66, **3.83** |
+| Clients with their generators | 6.80, 6.90, 7.22 | **7.37**, 7.14, **7.50** |
+| Writers' reads of their own edit on time in `sale`, % | 65.4, 98.2, 98.2 | 97.1, 99.1, 98.6 |
+| p99 of writes in `sale`, ms | 64, 32, 33 | 35, 31, 33 |
+
+The score is unchanged. Cache nodes and clients use 4% to 8% more CPU, which agrees with the 0.2 µs that [a read window](load-shedding.md) adds to each side of a remote hit. Writers' own reads were 0.4 to 0.8 points less often on time in four other phases. No change was measured alone here.
